@@ -96,13 +96,6 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job.
 - [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
-- [abandon-branch-on-a-volume](bug-abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
 - [abandoned-branch-fetched-again](bug-abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
@@ -115,6 +108,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [agents-above-the-header](bug-agents-above-the-header.md): A directory's agents above its header were dropped.
 - [alarm-lost-at-a-kill](bug-alarm-lost-at-a-kill.md): A kill could lose a watcher's alarm about a false signature.
 - [another-banks-cancel](bug-another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
+- [any-count-of-gateways](bug-any-count-of-gateways.md): The SDK took any count of gateways.
 - [approval-expiry](bug-approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
 - [archive-strikes-its-segment](bug-archive-strikes-its-segment.md): A restored archive struck its own segment from its list.
 - [archives-unknown-to-a-returning-node](bug-archives-unknown-to-a-returning-node.md): A node that had missed the archives' new keys never caught up.
@@ -139,6 +133,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cancel-half-runs-another-bank](bug-cancel-half-runs-another-bank.md): A cancel at one bank cut an `account` command short at the others.
 - [cancel-succeeds-with-gateways-held](bug-cancel-succeeds-with-gateways-held.md): `restart cancel` exited with 0 and left the gateways stopped.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
+- [ceremony-after-an-interrupted-change](bug-ceremony-after-an-interrupted-change.md): An interrupted move or change of identity key could not be finished while the ledger stood.
 - [ceremony-below-a-move](bug-ceremony-below-a-move.md): A ceremony from before a node's move seated it at an address where it no longer listened.
 - [ceremony-below-a-node-key](bug-ceremony-below-a-node-key.md): A ceremony from before a node's new identity key seated a node that could not connect.
 - [ceremony-ignores-data-setting](bug-ceremony-ignores-data-setting.md): The restart ceremony ignored the setting `data`.
@@ -156,16 +151,20 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
 - [copied-note-takes-a-later-directory](bug-copied-note-takes-a-later-directory.md): A spare adds a later directory to its copy of `upgraded`.
+- [costly-calls-off-their-threads](bug-costly-calls-off-their-threads.md): A bank's costly calls ran on the socket threads, and on every core.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
 - [cut-fetch-called-damage](bug-cut-fetch-called-damage.md): A power loss during a state transfer was reported as damage.
 - [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
 - [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
+- [day-close-without-a-vote](bug-day-close-without-a-vote.md): `day close` succeeded though no vote was cast.
 - [deaf-member](bug-deaf-member.md): A member that heard nothing kept getting turns.
 - [decimal-comma-as-reference](bug-decimal-comma-as-reference.md): An unquoted `1,25` in every row was read as 1.00 with the reference 25.
 - [decimal-comma-before-three-digits](bug-decimal-comma-before-three-digits.md): With three decimals, `75.000` paid 75 beside `0,250`.
+- [declined-mark-counts-as-begun](bug-declined-mark-counts-as-begun.md): A bank that had no room for a mark took the agent later, when it was only asked.
 - [deleted-history-row-comes-back](bug-deleted-history-row-comes-back.md): A row that was deleted from the agents' history comes back.
 - [directory-index](bug-directory-index.md): A damaged directory index paid the account that a change had replaced.
 - [directory-read-unasked](bug-directory-read-unasked.md): A start could read the directory again after a reload.
+- [directory-title-refused](bug-directory-title-refused.md): A directory with the title `BIC,IBAN,Directory` was refused.
 - [disk-fills](bug-disk-fills.md): One bank could add 200 GB to every node's disk at once.
 - [dry-run-false-conflict](bug-dry-run-false-conflict.md): `submit --dry-run` calls a pacs.008 a conflict that the run pays.
 - [dry-run-of-an-open-group](bug-dry-run-of-an-open-group.md): `submit --dry-run` crashed on a file whose last row is linked.
@@ -174,6 +173,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [eased-fault-tests](bug-eased-fault-tests.md): Fault tests that had been eased.
 - [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
 - [epochs-strand-a-member](bug-epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
+- [every-call-marks-again](bug-every-call-marks-again.md): Each pacs.008 during the marking did all of it again.
 - [export-hangs](bug-export-hangs.md): `export` waited for ever on a node that froze in the middle of it.
 - [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
 - [failed-spare-stays](bug-failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
@@ -224,12 +224,14 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [long-idle-interval](bug-long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
 - [long-list-deposes-writer](bug-long-list-deposes-writer.md): A spare that forwarded a long list took over from a healthy writer.
 - [loser-blocks-the-rightful-bank](bug-loser-blocks-the-rightful-bank.md): A lost claim stopped an agent at its own bank.
+- [lost-node-key](bug-lost-node-key.md): A lost identity key could not be replaced.
 - [lost-output](bug-lost-output.md): `feed --follow` dropped credits when its output failed.
 - [maintenance-times-itself](bug-maintenance-times-itself.md): The maintenance drill timed its own queue.
 - [malformed-errand](bug-malformed-errand.md): A malformed message between two gateways stopped the process.
 - [many-new-agents](bug-many-new-agents.md): A message with thousands of new agents timed out.
 - [marks-of-another-ledger](bug-marks-of-another-ledger.md): A signer's marks did not name their ledger.
 - [metrics-of-other-banks](bug-metrics-of-other-banks.md): One bank's token read every bank's metrics.
+- [millions-read-as-thousands](bug-millions-read-as-thousands.md): `1'500.000` was paid as 1,500.
 - [mistyped-bank-name](bug-mistyped-bank-name.md): A mistyped `bank:` sent the caller to a former bank that never was.
 - [move-back](bug-move-back.md): `bank move` back from an unreachable address exited 0 and did nothing.
 - [move-own-interface](bug-move-own-interface.md): `bank move` left a node on its old port.
@@ -242,7 +244,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [no-ceremony-below-new-keys](bug-no-ceremony-below-new-keys.md): No ceremony could be signed below a third of the banks' new governance keys.
 - [no-room-for-marks](bug-no-room-for-marks.md): A bank with no room for accounts at its upgrade never marked its agents.
 - [no-snapshot-to-fetch](bug-no-snapshot-to-fetch.md): A node that needed a snapshot could wait long for one.
+- [node-key-in-a-stall](bug-node-key-in-a-stall.md): `rotate-node-key` in a short stall stopped the ledger.
 - [node-key-missing](bug-node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
+- [note-read-as-deadline](bug-note-read-as-deadline.md): The end of a note was read as a deadline.
 - [old-committee-returns](bug-old-committee-returns.md): With `--members-gone`, what the old committee certifies when it returns is void.
 - [old-disk-after-outage](bug-old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
 - [old-finalize-denied](bug-old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
@@ -251,6 +255,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [ordinary-files](bug-ordinary-files.md): Ordinary files were refused, and one was misreported.
 - [outage-inside-a-swap](bug-outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
 - [overload-seed-drains-late](bug-overload-seed-drains-late.md): An overload's backlog drained a second too late.
+- [own-early-answer-lost](bug-own-early-answer-lost.md): In an outage a gateway could not repeat its own early answer.
+- [own-expiry-ignored](bug-own-expiry-ignored.md): A transaction was paid after its own expiry.
+- [own-floor-above-the-nodes](bug-own-floor-above-the-nodes.md): An `own_floor` read asked for more than its caller had seen.
 - [pending-message-after-move](bug-pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
 - [plan-chosen-over-refused-seats](bug-plan-chosen-over-refused-seats.md): A restart is chosen over the refusals of the banks that it seats.
 - [pledge-of-unseen-blocks](bug-pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
@@ -271,11 +278,13 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [reordered-twins-after-move](bug-reordered-twins-after-move.md): After a debtor moves, `submit` pays what the old bank calls a duplicate.
 - [repeated-approval-conflicts](bug-repeated-approval-conflicts.md): Repeating an unsigned approval was a `conflict` once the bank had a treasury key.
 - [repeated-batches](bug-repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
+- [replaced-key-cancels-and-finishes](bug-replaced-key-cancels-and-finishes.md): `restart cancel` and `restart finish` counted a replaced governance key.
 - [replaced-key-signs-restart](bug-replaced-key-signs-restart.md): A replaced governance key still reported and signed in a restart.
 - [replayed-came-late](bug-replayed-came-late.md): `replayed: false` came after the caller had the outcome.
 - [report-takes-silence-for-a-stall](bug-report-takes-silence-for-a-stall.md): `restart report` took a silent process for a stopped ledger.
 - [report-while-ledger-runs](bug-report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
 - [reports-failover](bug-reports-failover.md): A day's reports never turned to the spare gateway.
+- [rerun-leaves-node-down](bug-rerun-leaves-node-down.md): A second run of `rotate-node-key` or `move` left the node stopped.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
 - [reserved-id-speaks-for-the-bank](bug-reserved-id-speaks-for-the-bank.md): A caller can use the id of a claim's victory.
 - [restarts-file-missing-or-old](bug-restarts-file-missing-or-old.md): `verify` accepted a voided receipt again at a bank that had finished.
@@ -300,6 +309,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [settled-message-rejected-after-upgrade](bug-settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
 - [share-in-standstill](bug-share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
 - [share-of-a-starved-thread](bug-share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
+- [shared-bic-pays-again](bug-shared-bic-pays-again.md): A founder paid again what another bank with its BIC had paid.
 - [shifted-row](bug-shifted-row.md): A comma in a note moved another number into the amount's column.
 - [signer-behind-the-next-ballot](bug-signer-behind-the-next-ballot.md): A bank that had accepted one ballot could not sign a later one with more blocks.
 - [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
@@ -309,6 +319,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [slow-after-blackout](bug-slow-after-blackout.md): Service did not resume within 10 s of a blackout on shared machines.
 - [slow-disk-keeps-seat-unfilled](bug-slow-disk-keeps-seat-unfilled.md): While the quorum needed a slow disk, no seat was refilled.
 - [slow-disks](bug-slow-disks.md): Two slow disks started a storm of view changes.
+- [small-refusals-of-clients](bug-small-refusals-of-clients.md): Five small faults of the clients.
+- [spaces-in-an-identifier](bug-spaces-in-an-identifier.md): A pacs.008 was paid twice if only the spaces in an identifier differed.
 - [spare-marks-mount](bug-spare-marks-mount.md): A bare mount point still becomes a `folder` store.
 - [spare-misses-open-ids](bug-spare-misses-open-ids.md): A spare called an id unused that its writer was paying.
 - [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
@@ -322,8 +334,10 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [starved-watchers-redial](bug-starved-watchers-redial.md): Starved watchers lost their links again and again.
 - [steep-overload](bug-steep-overload.md): A steep overload outlasts its cause.
 - [store-alarm-stays](bug-store-alarm-stays.md): `store_failing` stayed on after the store had come back.
+- [stray-quotes-join-rows](bug-stray-quotes-join-rows.md): Two stray quotation marks joined rows.
 - [suspended-bank-has-no-word](bug-suspended-bank-has-no-word.md): After the upgrade a suspended bank did not answer for a pacs.008 that it paid.
 - [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
+- [suspended-gateway-cannot-read-ids](bug-suspended-gateway-cannot-read-ids.md): A bank that was suspended at its upgrade did not answer for what it had paid.
 - [tax-year-rejected-in-another-version](bug-tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
 - [three-keys-create-money](bug-three-keys-create-money.md): Payment keys could create money on a ledger of release 1.0.0.
 - [time-ahead-drops-roster-file](bug-time-ahead-drops-roster-file.md): A returning node threw its `roster.json` away while ledger time was ahead.
@@ -333,12 +347,14 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [transfer-across-a-fork](bug-transfer-across-a-fork.md): A state transfer carried a node across a fork.
 - [treasury-cancel-unlogged](bug-treasury-cancel-unlogged.md): A cancel with the treasury's token was not logged.
 - [twins-out-of-order](bug-twins-out-of-order.md): `submit` applied twins out of order after a stall.
+- [twins-outlast-timeout](bug-twins-outlast-timeout.md): A resend with many sets of twins outlasted its timeout at a spare.
 - [two-banks-one-bic](bug-two-banks-one-bic.md): The ledger admitted two banks with one BIC.
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
 - [two-kinds-of-slow-member](bug-two-kinds-of-slow-member.md): Two members that were slow in different ways started a storm of view changes.
 - [uetr-takes-the-registers-ids](bug-uetr-takes-the-registers-ids.md): A customer's UETR could take an id of the register of agents.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.
+- [unheard-twin-shows-outcomes](bug-unheard-twin-shows-outcomes.md): A spare showed outcomes that its writer then called new.
 - [unit-used-up-its-starts](bug-unit-used-up-its-starts.md): A command could not start a unit that had used up its starts.
 - [unjoined-header](bug-unjoined-header.md): A header that did not join the block below it went unproved.
 - [unlisted-debtor-refused](bug-unlisted-debtor-refused.md): `verify-message` refuses a true payment from a debtor that is not listed.
@@ -354,6 +370,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
 - [waiver-drops-true-marks](bug-waiver-drops-true-marks.md): Disregarding one false mark had another agent's pacs.008 paid twice.
+- [waiver-not-logged](bug-waiver-not-logged.md): The id of a waiver could be missing from the log.
 - [watcher-keeps-sealed-history](bug-watcher-keeps-sealed-history.md): A watcher that was restored from an archive's backup kept all its sealed blocks.
 - [watcher-learns-no-epoch](bug-watcher-learns-no-epoch.md): A watcher with no blocks refused the proofs of later epochs.
 - [weightless-opening](bug-weightless-opening.md): An unchecked opening weighed nothing.
