@@ -9,8 +9,10 @@
 
 **Cause.** The ceremony knew only of finished changes. And a move that saw no new act take effect took that to mean that the ledger had the old address.
 
-**Fix.** The ceremony uses the key in `.next` if the plan names it, and `finish` then removes that file, so the next rotation makes a fresh key. A move is not undone if the roster lists the new address, and `sign` refuses the seat until the node listens on that port.
+**Fix.** The ceremony uses the key in `.next` if the plan names it, and `finish` then removes that file, so the next rotation makes a fresh key. A move is not undone if the roster lists the new address. `sign` has a node with an unfinished move listen on the port that the plan names, which `cancel` undoes, and refuses its seat if the interface may have to change too.
 
-**Tests.** `InterruptedChangesTest`. Its two cases with a ceremony failed without the fix.
+**Failed attempt.** At first `sign` only refused, and said to run the move again. A model-run test of that fix pointed out that this cannot help if the act is only in the plan's last blocks.
+
+**Tests.** `InterruptedChangesTest`. Its case of the new key, and an earlier form of that of the new port, failed without the fix.
 
 **Cost.** None. With no quorum `bank move` still exits with 1, since [only its own act counts](bug-move-back.md).

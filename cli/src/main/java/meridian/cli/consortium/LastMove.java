@@ -11,6 +11,7 @@ import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.layout.BankFolder;
 import meridian.node.NodeSettings;
 import meridian.protocol.roster.Address;
 import meridian.transport.process.DurableFiles;
@@ -23,16 +24,33 @@ public record LastMove(Cluster cluster, Entry node) {
         DurableFiles.replace(file(), (to + "\n").getBytes(UTF_8));
     }
 
-    public boolean hasLeft(Address listed) {
+    /// Whether a move, finished or not, keeps it from being reached there.
+    public boolean isAwayFrom(Address listed) {
+        return hasLeft(listed) || isHalfwayTo(listed);
+    }
+
+    /// The act of an unfinished move may be in a plan's last blocks, which no node has executed.
+    private boolean isHalfwayTo(Address listed) {
+        Address listen = listen();
+        return Files.exists(unfinished()) && listen != null && listen.port() != listed.port() && !hasLeft(listed);
+    }
+
+    /// Empty if it may have to listen on another interface too.
+    private Optional<Address> finishingAt(Address listed) {
+        return Optional.ofNullable(listen())
+                .map(listen -> new Address(listen.host(), listed.port()))
+                .filter(next -> next.equals(listed) || next.equals(BankFolder.listening(listed)));
+    }
+
+    private boolean hasLeft(Address listed) {
         return Files.exists(file()) && !address().equals(listed);
     }
 
     /// Refuses unless the node is at that address, or [#goBackTo] can take it there.
     public void requireWayBackTo(Address listed) throws IOException {
-        Address listen = listen();
-        if (Files.exists(unfinished()) && listen != null && listen.port() != listed.port() && !hasLeft(listed)) {
+        if (isHalfwayTo(listed) && finishingAt(listed).isEmpty()) {
             throw new CommandFailure(node.name() + " has not finished its move, and is called at " + listed
-                    + ": run 'meridian bank move' to that address, or plan again with other members");
+                    + ": set its 'listen' to receive that, or plan again with other members");
         }
         if (hasLeft(listed) && listeningAt(listed).isEmpty()) {
             throw new CommandFailure(describe(listed) + ": plan again with other members, or make that address reach"
@@ -42,6 +60,10 @@ public record LastMove(Cluster cluster, Entry node) {
 
     /// For a node that is stopped. It says what is left to do.
     public void goBackTo(Address listed) throws IOException {
+        if (isHalfwayTo(listed) && finishingAt(listed).isPresent()) {
+            DurableFiles.replace(halfway(), String.valueOf(listen()).getBytes(UTF_8));
+            new NodeChanges(cluster, node.name()).listenOn(finishingAt(listed).orElseThrow());
+        }
         if (!hasLeft(listed)) return;
         Optional<Address> listen = listeningAt(listed);
         Terminal.note(describe(listed) + (listen.isPresent() ? ", where it listens again" : "")
@@ -53,6 +75,7 @@ public record LastMove(Cluster cluster, Entry node) {
 
     /// Undoes [#goBackTo].
     public void redo() throws IOException {
+        if (Files.exists(halfway())) new NodeChanges(cluster, node.name()).listenOn(addressIn(halfway()));
         if (!Files.exists(undone())) return;
         Address listen = listen();
         if (listen != null)
@@ -63,6 +86,7 @@ public record LastMove(Cluster cluster, Entry node) {
 
     public void forgetIfUndone() throws IOException {
         DurableFiles.delete(undone());
+        DurableFiles.delete(halfway());
     }
 
     /// Empty unless only its own port has changed, and the old one is to be had.
@@ -98,6 +122,11 @@ public record LastMove(Cluster cluster, Entry node) {
     /// There from before a move's act until the node is known to have switched.
     Path unfinished() {
         return file().resolveSibling("moving");
+    }
+
+    /// Where it listened before a ceremony finished its move.
+    private Path halfway() {
+        return file().resolveSibling("moving.listened");
     }
 
     private Path undone() {

@@ -32,7 +32,7 @@ record WayBack(Cluster cluster, Entry node) {
     }
 
     boolean leadsTo(Node listed) throws IOException {
-        return hasOtherKey(listed) || move().hasLeft(listed.address());
+        return hasOtherKey(listed) || move().isAwayFrom(listed.address());
     }
 
     /// The node must be stopped.

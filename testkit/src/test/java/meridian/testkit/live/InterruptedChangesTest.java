@@ -44,11 +44,17 @@ class InterruptedChangesTest extends CeremonySandbox {
     void aMoveThatIsInForceIsNotUndoneWhileTheLedgerStands() throws Exception {
         String move = interruptMove();
         run("down core-2 core-4");
+        assertEquals(1, exitCode(move));
+        run("start core-2");
+        awaitPayment();
+    }
+
+    @Test
+    void aRestartGivesTheNodeItsNewPort() throws Exception {
+        interruptMove();
+        run("down");
         report();
         run(plan(file));
-        fails("core-3 has not finished its move", "restart sign " + file);
-
-        assertEquals(1, exitCode(move));
         run("restart sign " + file);
         run("restart finish " + file);
         run("down core-4");
