@@ -132,7 +132,7 @@ public final class SubmitCommand implements Subcommand {
         try (var in = new BufferedInputStream(Files.newInputStream(file))) {
             if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
             Translator translator = TransferXml.translator(directoryOf(cluster), cluster.genesis(), roster);
-            return TransferXml.of(TransferXml.parse(file, in), translator, spellings);
+            return TransferXml.of(TransferXml.parse(file, in), translator, spellings, cluster.genesis());
         }
     }
 

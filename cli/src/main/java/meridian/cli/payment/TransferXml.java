@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.csv.Spellings;
@@ -40,6 +41,7 @@ import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler.Rejecting;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
+import meridian.gateway.json.Orders;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
@@ -54,12 +56,20 @@ final class TransferXml implements PaymentFile {
     private static final int SNIFFED_BYTES = 512;
     private static final int TYPICAL_INSTRUCTION_BYTES = 192;
 
+    /// Leaves room below the most that a gateway takes.
+    private static final int FULL_BODY_BYTES = 7 << 20;
+
+    private record Alike(int firstTwin, int bank, long amount) {}
+
     private final List<Unhandled> unhandled;
     private final List<Payment> payments;
     private final Spellings spellings;
     private final AtomicReferenceArray<@Nullable String> salts;
     /// For each row, that of its first twin, or else its own.
     private final int[] firstTwins;
+
+    /// Empty unless release 1.0.0 may have paid some.
+    private final Map<Alike, List<Integer>> laterTwins = new HashMap<>();
 
     /// The accounts of the rows that an earlier directory had paid from or to others.
     private final Map<Integer, Extras> storedAccounts = new ConcurrentHashMap<>();
@@ -71,7 +81,7 @@ final class TransferXml implements PaymentFile {
     private volatile boolean keepsSalts;
     private boolean hasNotedMove;
 
-    private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings) {
+    private TransferXml(List<Unhandled> unhandled, List<Payment> payments, Spellings spellings, Genesis genesis) {
         this.unhandled = unhandled;
         this.payments = payments;
         this.spellings = spellings;
@@ -82,6 +92,8 @@ final class TransferXml implements PaymentFile {
             Instruction read = payments.get(row).instruction();
             if (read.id().equals(read.firstTwin())) latest.put(read.id(), row);
             firstTwins[row] = latest.getOrDefault(read.firstTwin(), row);
+            if (genesis.rulesVersion() == 1 && firstTwins[row] != row && read.from() != null && read.to() != null)
+                laterTwins.computeIfAbsent(alikeOf(row), _ -> new ArrayList<>()).add(row);
         }
     }
 
@@ -93,6 +105,24 @@ final class TransferXml implements PaymentFile {
                 .sorted()
                 .distinct()
                 .toArray();
+    }
+
+    /// A gateway rejects a twin whose like 1.0.0 has paid, unless it sees that one in its place too.
+    private Stream<Instruction> alikeApartFrom(int[] sent, int bank) {
+        return Arrays.stream(sent)
+                .mapToObj(this::alikeOf)
+                .filter(alike -> alike.bank() == bank)
+                .distinct()
+                .flatMap(alike -> laterTwins.getOrDefault(alike, List.of()).stream())
+                .filter(row -> Arrays.binarySearch(sent, row) < 0)
+                .limit(Math.max(0, Orders.MAX_ELEMENTS - sent.length))
+                .map(row -> payments.get(row).instruction().sentApart());
+    }
+
+    private Alike alikeOf(int row) {
+        Payment payment = payments.get(row);
+        return new Alike(
+                firstTwins[row], payment.payerBank(), payment.instruction().amount());
     }
 
     private Instruction instructionFor(int bank, int row) {
@@ -133,8 +163,8 @@ final class TransferXml implements PaymentFile {
         }
     }
 
-    static TransferXml of(Document document, Translator translator, Spellings spellings) {
-        return new TransferXml(document.unhandled(), translator.translate(document.messages()), spellings);
+    static TransferXml of(Document document, Translator translator, Spellings spellings, Genesis genesis) {
+        return new TransferXml(document.unhandled(), translator.translate(document.messages()), spellings, genesis);
     }
 
     List<Payment> payments() {
@@ -205,7 +235,7 @@ final class TransferXml implements PaymentFile {
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         int bank = bankOf(rows[0]);
-        var said = new ArrayList<>(post(gateway, rows, row -> instructionFor(bank, row), turn, wait));
+        var said = new ArrayList<>(post(gateway, bank, rows, row -> instructionFor(bank, row), turn, wait));
         int[] inDoubt = IntStream.range(0, rows.length)
                 .filter(i -> FormerBanks.mayKnowBetter(said.get(i).answer()))
                 .toArray();
@@ -235,31 +265,46 @@ final class TransferXml implements PaymentFile {
         if (rows.length == 0) return Map.of();
         IntFunction<Instruction> question =
                 row -> payments.get(row).instruction().asQuestion(Obstacle.FOREIGN_ACCOUNT);
-        return formerBanks.find(asked, gateway -> post(gateway, rows, question, null, QUESTION_WAIT));
+        return formerBanks.find(asked, gateway -> post(gateway, -1, rows, question, null, QUESTION_WAIT));
     }
 
+    /// @param bank negative for a mere question
     private List<Said> post(
-            BankGateway gateway, int[] rows, IntFunction<Instruction> instructions, @Nullable Turn turn, Duration wait)
+            BankGateway gateway,
+            int bank,
+            int[] rows,
+            IntFunction<Instruction> instructions,
+            @Nullable Turn turn,
+            Duration wait)
             throws InterruptedException {
         int[] sent = withFirstTwins(rows);
         var extras = new ArrayList<Extras>(sent.length);
         List<Answer> answers = gateway.send(
-                body(sent, instructions), turn, wait, outcomes -> InstructionJson.readExtras(outcomes, extras::add));
+                body(sent, instructions, alikeApartFrom(sent, bank).toList()),
+                turn,
+                wait,
+                outcomes -> InstructionJson.readExtras(outcomes, extras::add));
         return Arrays.stream(rows)
                 .map(row -> Arrays.binarySearch(sent, row))
                 .mapToObj(at -> new Said(answers.get(at), extras.get(at)))
                 .toList();
     }
 
-    private BankGateway.Body body(int[] rows, IntFunction<Instruction> instructions) {
+    private BankGateway.Body body(int[] rows, IntFunction<Instruction> instructions, List<Instruction> ifThereIsRoom) {
+        int count = rows.length;
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
             for (int row : rows)
                 InstructionJson.write(json, instructions.apply(row), spellings::format, spellings.decimals());
+            for (Instruction more : ifThereIsRoom) {
+                if (bytes.size() > FULL_BODY_BYTES) break;
+                InstructionJson.write(json, more, spellings::format, spellings.decimals());
+                count++;
+            }
             json.writeEndArray();
         }
-        return new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray());
+        return new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, count, bytes.toByteArray());
     }
 
     /// Says once what to do about it.

@@ -68,6 +68,11 @@ public record Instruction(
                 id, content, variants, null, null, amount, deadlineMs, why, firstTwin, identifiers, agent);
     }
 
+    /// What shows this twin in its place, in a request that does not settle it.
+    public Instruction sentApart() {
+        return new Instruction(id, content, from, to, amount, deadlineMs, Obstacle.SENT_APART, null, "");
+    }
+
     /// For the bank that answers for it.
     Instruction asOwn() {
         return (obstacle == Obstacle.FOREIGN_ACCOUNT || isStandIn() ? with(Obstacle.DEBTOR_MOVED) : this)

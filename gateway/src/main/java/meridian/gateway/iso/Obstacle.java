@@ -22,6 +22,8 @@ public enum Obstacle {
     FIRST_TWIN_INVALID(0, "", false),
     /// It may be one of the [MovedTwins], and its caller has not given the identifiers that would show it.
     IDENTIFIERS_MISSING(0, "", false),
+    /// Another request settles it. Here it only shows that it is not one of the [MovedTwins].
+    SENT_APART(0, "", false),
     /// Its identifiers were first sent in another of their [Spacings].
     SPACED_OTHERWISE(0, "", false),
     /// It is another bank's, so this one only says whether it has paid it.

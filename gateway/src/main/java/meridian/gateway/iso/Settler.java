@@ -134,7 +134,7 @@ public record Settler(
                 else settlements[i] = asSent(instructions.get(i), answer, salts[i]);
             }
             List<UUID> unsent = instructions.stream()
-                    .filter(each -> !isSubmitted(each))
+                    .filter(each -> !isSubmitted(each) && each.obstacle() != Obstacle.SENT_APART)
                     .map(Instruction::id)
                     .toList();
             CompletableFuture<Set<UUID>> used = ledger.usedAmong(unsent, LedgerCalls.NEWEST);

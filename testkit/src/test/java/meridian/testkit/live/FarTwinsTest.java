@@ -1,13 +1,16 @@
 package meridian.testkit.live;
 
+import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.transaction;
 import static meridian.testkit.live.UnsealedTransfersTest.twin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,18 +54,25 @@ class FarTwinsTest extends LiveMessages {
     }
 
     @Test
-    void oneThatIsStillInItsPlaceReplaysAndItsEqualsArePaid() throws Exception {
-        String[] twins = Collections.nCopies(40, twin("B01-5", "7")).toArray(String[]::new);
+    void oneThatIsStillInItsPlaceReplaysAndItsEqualInAnotherRequestIsPaid() throws Exception {
+        var all = new ArrayList<>(Collections.nCopies(39, twin("B01-9", "0.01")));
+        all.add(twin("B01-5", "7"));
+        for (int i = 0; i < 10_100; i++) all.add(transaction(randomUUID(), "B01-9", "B02-3", "0.01"));
+        all.add(twin("B01-5", "7"));
 
-        assertEquals(Collections.nCopies(40, "ACSC"), statuses(reportOn(pacs008("whole", twins))));
-        assertEquals("99720.00", cluster.balance("B01-5"));
+        assertEquals("ACSC", lastStatus("whole", all));
+        assertEquals("99986.00", cluster.balance("B01-5"));
     }
 
     /// Returns the status of a twin that has others before it.
     private String submitAt(int place, String messageId, String twin) throws Exception {
         var twins = new ArrayList<>(Collections.nCopies(place - 1, twin("B01-9", "0.01")));
         twins.add(twin);
-        String report = reportOn(pacs008(messageId, twins.toArray(String[]::new)));
+        return lastStatus(messageId, twins);
+    }
+
+    private String lastStatus(String messageId, List<String> transactions) throws Exception {
+        String report = reportOn(pacs008(messageId, transactions.toArray(String[]::new)));
         String status = "<TxInfAndSts>";
         return statuses(report.substring(0, report.indexOf(status)) + report.substring(report.lastIndexOf(status)))
                 .getFirst();
