@@ -39,12 +39,15 @@ An order with no fork has the same bytes as before.
 **Tests.** `ForkedReceiptsTest` on real processes, `AbandonedReceiptsTest.aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch`, and the vectors `3/*/fork-*` in Java and TypeScript.
 All failed without the verifiers' check. `DisputeTest` has the choice of the height.
 
-**Cost.** True receipts from the disputed heights must be fetched again too. Releases 1.0.0 and 2.0.0 cannot read a restart that settles a fork, nor any later receipt.
+**Cost.** True receipts from the disputed heights must be fetched again too. Releases 1.0.0 and 2.0.0 cannot read a restart that disputes any height, nor any later receipt.
 
 **Not chosen.** A file with the hash of every disputed commit of the kept branch would let old receipts pass unchanged, at 32 bytes a height, with no bound.
 
 ## What is left
 
-A branch of which no reporting bank has heard, be it a fork's or that of lost blocks. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
+A branch of which no reporting bank has heard. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
 every receipt from before any ceremony. The same holds for a third branch that left earlier than the known ones, and for the part below the lowest known conflict of a branch that only a liar reports.
 `AbandonedReceiptsTest.alsoIfNoBankThatReportedKnewOfTheFork` is expected to fail.
+
+A lost block's receipt also still passes if the plan kept an uncertified rival, and its holder is absent or states no `--highest-seen`. That has a cure: to dispute a plan's uncertified blocks whenever
+a bank gives no word. It was not taken, because most ceremonies with no fork would then refuse some true receipts, and no released verifier could read their restarts.

@@ -165,6 +165,7 @@ public final class Replica implements Part {
             ordering.executed(
                     new Standing(block.commit(), block.banks(), block.roster()),
                     block.block().header(),
+                    follower.epochs().restartOver(block.height()) != null,
                     Waste.of(block.block(), block.batchResults(), (int) enacted, block.banks(), block.roster()),
                     block::batchProofs);
         }

@@ -170,11 +170,15 @@ public final class Ordering implements Part {
         feed.speculated(result, results);
     }
 
-    public void executed(Standing next, BlockHeader block, Waste waste, Supplier<List<BatchProof>> results) {
+    /// The result of a final block.
+    ///
+    /// @param isUnderRestart whether a ceremony has settled its height, whatever this node had signed there
+    public void executed(
+            Standing next, BlockHeader block, boolean isUnderRestart, Waste waste, Supplier<List<BatchProof>> results) {
         Commit commit = next.commit();
         loop.post(() -> {
             SigningGuard guard = fence.guard();
-            if (guard != null && guard.contradicts(commit)) {
+            if (guard != null && !isUnderRestart && guard.contradicts(commit)) {
                 platform.stop("height " + commit.height() + " differs from the result that this node signed before");
                 return;
             }

@@ -59,6 +59,18 @@ class AbandonedBranchTest {
     }
 
     @Test
+    void soDoesAMemberThatSignedAnotherResultBelowTheRestart() {
+        branches.part();
+        advance(other, 10);
+        advance(kept, 20);
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(kept.node(other.members().getLast().name()));
+        absent.expectFence();
+        absent.start();
+        branches.assertFollows(absent);
+    }
+
+    @Test
     void soDoesOneWhoseBranchSwappedASeat() {
         swapOnTheOtherBranch();
         branches.holdCeremony();

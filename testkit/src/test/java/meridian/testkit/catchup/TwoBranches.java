@@ -48,7 +48,10 @@ final class TwoBranches {
     /// Gives a standby the disk that it has on the other branch. Every member has then signed on both. They are kept
     /// from being convicted for it, which is not what these stories are about.
     SimNode carryOver(int index) {
-        SimNode node = standby(index);
+        return carryOver(standby(index));
+    }
+
+    SimNode carryOver(SimNode node) {
         SimNode twin = other.node(node.name());
         other.awaitCaughtUp(twin);
         twin.kill();
