@@ -8,6 +8,6 @@
 
 **Fix.** That stops no node at a height that a restart has settled, since [only the restart's history](bug-abandoned-branch-fetched-again.md) is taken there. The key still signs no second result.
 
-**Test.** `AbandonedBranchTest.soDoesAMemberThatSignedAnotherResultBelowTheRestart`.
+**Test.** `AbandonedBranchTest.soDoesAMemberThatSignedAnotherResultBelowTheRestart`, which failed without the fix. The script that showed the bug now passes.
 
 **Cost.** None.

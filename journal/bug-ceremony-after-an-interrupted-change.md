@@ -13,6 +13,6 @@
 
 **Failed attempt.** At first `sign` only refused, and said to run the move again. A model-run test of that fix pointed out that this cannot help if the act is only in the plan's last blocks.
 
-**Tests.** `InterruptedChangesTest`. Its case of the new key, and an earlier form of that of the new port, failed without the fix.
+**Tests.** `InterruptedChangesTest`. Its cases of the new key and the new port failed without the fix.
 
 **Cost.** None. With no quorum `bank move` still exits with 1, since [only its own act counts](bug-move-back.md).

@@ -36,6 +36,8 @@ An order with no fork has the same bytes as before.
 - A long abandoned branch whose noted certificates all lay above the kept one's end. That now counts as a fork whose beginning is unknown.
 - With no liar: a leader proposed and crashed, the others certified a rival and lost their disks, and the plan kept the leader's tip. Now if a report shows a lost certificate, or a `--highest-seen` that is not proved, the plan's blocks above its last certificate are disputed.
 
+A model-run review found that `cancel` forgot an abandoned branch. Only `finish` does now, which `FirstReportTest` checks.
+
 **Tests.** `ForkedReceiptsTest` on real processes, `AbandonedReceiptsTest.aVerifierThatKnowsTheRestartRefusesAReceiptOfTheAbandonedBranch`, and the vectors `3/*/fork-*` in Java and TypeScript.
 All failed without the verifiers' check. `DisputeTest` has the choice of the height.
 
@@ -45,9 +47,10 @@ All failed without the verifiers' check. `DisputeTest` has the choice of the hei
 
 ## What is left
 
-A branch of which no reporting bank has heard. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
+A branch that no report in the plan shows. The banks then see exactly what they would see with no fork, so they sign the same order, and a verifier could refuse its receipts only by refusing
 every receipt from before any ceremony. The same holds for a third branch that left earlier than the known ones, and for the part below the lowest known conflict of a branch that only a liar reports.
 `AbandonedReceiptsTest.alsoIfNoBankThatReportedKnewOfTheFork` is expected to fail.
 
 A lost block's receipt also still passes if the plan kept an uncertified rival, and its holder is absent or states no `--highest-seen`. That has a cure: to dispute a plan's uncertified blocks whenever
 a bank gives no word. It was not taken, because most ceremonies with no fork would then refuse some true receipts, and no released verifier could read their restarts.
+`KnownVoidsTest.aVerifierThatHasTheRestartRefusesTheReceiptOfALostRivalOfItsUncertifiedBlocks` is expected to fail.

@@ -251,7 +251,10 @@ public final class RestartCommand extends CommandGroup {
                 DurableFiles.replace(copy, restarts);
         }
         try (var _ = party.lockPromises()) {
-            for (OwnBank bank : party.allBanks()) new Promises(bank).finished(plan, ceremony);
+            for (OwnBank bank : party.allBanks()) {
+                new Promises(bank).finished(plan, ceremony);
+                Withdrawal.forgetAbandonedBranches(bank);
+            }
             Withdrawal.end(cluster, party.allBanks());
         }
         new Startup(cluster).startListening(cluster.localProcesses());

@@ -185,11 +185,13 @@ final class Withdrawal {
     }
 
     static void end(Cluster cluster, List<OwnBank> banks) throws IOException {
-        for (OwnBank bank : banks) {
-            forget(bank);
-            DurableFiles.delete(bank.folder().resolve(ABANDONED));
-        }
+        for (OwnBank bank : banks) forget(bank);
         for (Path hold : holds(cluster).reversed()) DurableFiles.delete(hold);
+    }
+
+    /// Only a restart settles them. After a call-off the next report must still show them.
+    static void forgetAbandonedBranches(OwnBank bank) throws IOException {
+        DurableFiles.delete(bank.folder().resolve(ABANDONED));
     }
 
     /// The folder's own comes first, since commands go by it. A gateway looks beside its genesis.

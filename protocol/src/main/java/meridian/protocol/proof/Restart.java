@@ -24,7 +24,7 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
     ///
     /// @param ends the result of the restart's own block. If the outage began after a swap was executed and before
     ///     it was certified, that swap's result comes first
-    /// @param undisputed if the restart settles a fork, the last height that its branches are known to share
+    /// @param undisputed if another branch may have been certified, the last height that both are known to share
     public record Order(List<Commit> ends, OptionalLong undisputed) implements Signable {
         private static final int MAX_ENDS = 2;
 

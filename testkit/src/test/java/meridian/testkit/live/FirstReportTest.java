@@ -1,5 +1,6 @@
 package meridian.testkit.live;
 
+import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,6 +29,21 @@ class FirstReportTest extends CeremonySandbox {
         fails("runs and cannot be asked", "restart report --out " + root);
         Files.writeString(layout, whole);
         awaitPayment();
+    }
+
+    @Test
+    void anAbandonedBranchIsStillReportedAfterACallOff() throws Exception {
+        found(4);
+        String report = "restart report --out " + root + as("B02");
+        run("down");
+        run(report + " --abandon-branch");
+        run("start core-1 core-3 core-4");
+        eventually("the ledger advances", () -> exitCode("restart cancel") == 0);
+
+        run("down");
+        run(report);
+        var again = new RestartFiles(cluster().genesis().hash()).readReport(root.resolve("B02.report.json"));
+        assertFalse(again.report().rivals().abandoned().isEmpty());
     }
 
     @Test

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Await;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
@@ -53,23 +55,52 @@ class KnownVoidsTest {
     @KnownBug("a voided receipt is accepted")
     void aVerifierThatHasOnlyTheGenesisRefusesAVoidedReceipt() {
         consortium.runFor(ofSeconds(30));
-        alice.bank().waitFor(Await.COMMIT);
-        Payment voided = consortium.awaitCertificate(alice.pay(bob, 60));
-        Receipt receipt = requireNonNull(alice.bank()
-                .awaitRead(gateway -> gateway.receipt(voided.operation().id()))
-                .receipt());
+        Receipt receipt = payWithReceipt();
 
         Consortium restarted = start();
         restarted.runFor(ofSeconds(1));
+        Verifier told = verifierAfterACeremony(restarted);
+        assertThrows(MalformedException.class, () -> receipt.verify(told));
+
+        assertThrows(MalformedException.class, () -> receipt.verify(newVerifier()), "a voided receipt is accepted");
+    }
+
+    /// In the second run the leader's proposals reach nobody, and the plan keeps them. No bank states its books.
+    @Test
+    @KnownBug("a voided receipt is accepted")
+    void aVerifierThatHasTheRestartRefusesTheReceiptOfALostRivalOfItsUncertifiedBlocks() {
+        consortium.runFor(ofSeconds(1));
+        Receipt receipt = payWithReceipt();
+
+        Consortium restarted = start();
+        restarted.runFor(ofSeconds(1));
+        var isCut = new AtomicBoolean(true);
+        restarted.network().drop(sent -> isCut.get() && sent.message() instanceof ConsensusMessage);
+        restarted.startTraffic(200);
+        restarted.runFor(ofSeconds(1));
+        isCut.set(false);
+        Verifier told = verifierAfterACeremony(restarted);
+        assertTrue(told.epochs().restarts().getFirst().rosterHeight() < receipt.height());
+
+        assertThrows(MalformedException.class, () -> receipt.verify(told), "a voided receipt is accepted");
+    }
+
+    private Receipt payWithReceipt() {
+        alice.bank().waitFor(Await.COMMIT);
+        Payment voided = consortium.awaitCertificate(alice.pay(bob, 60));
+        return requireNonNull(alice.bank()
+                .awaitRead(gateway -> gateway.receipt(voided.operation().id()))
+                .receipt());
+    }
+
+    private Verifier verifierAfterACeremony(Consortium restarted) {
         restarted.hosts().forEach(Host::kill);
         assertTrue(new Ceremony(restarted, restarted.newDice()).hold());
         restarted.awaitService();
         var epochs = restarted.bank(0).awaitRead(gateway -> gateway.core().epochs(ofSeconds(1)));
         Verifier told = newVerifier();
         told.follow(EpochsFile.toJson(restarted.genesis(), epochs, 1));
-        assertThrows(MalformedException.class, () -> receipt.verify(told));
-
-        assertThrows(MalformedException.class, () -> receipt.verify(newVerifier()), "a voided receipt is accepted");
+        return told;
     }
 
     private Verifier newVerifier() {
