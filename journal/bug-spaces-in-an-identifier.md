@@ -7,7 +7,7 @@
 **Cause.** The content takes a run of spaces as one, and the derived id does not.
 
 **Fix.** All spacings compete for one id, that of the tidy spacing. The tidy one pays under it. Any other first takes it with a cancel that names its own id, and pays only once that is certified (`Spacings`).
-The ledger gives an id to one operation, so one spacing pays. The others stay `PDNG`, `spaced_otherwise`. Different transactions of one request may still differ only in their spaces.
+The ledger gives an id to one operation, so one spacing pays. The others stay `PDNG`, `spaced_otherwise`. That holds [within a message](bug-respaced-twin.md) too.
 
 **Not chosen.** Paying every spacing under the tidy id would change a published id. A cancel of that id would then stop nothing, and a gateway that has yet to upgrade would pay an exact resend again.
 

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.GatewayState;
@@ -155,13 +156,22 @@ final class LedgerCalls {
     CompletableFuture<Set<UUID>> certifiedAtSpare(List<UUID> ids) {
         GatewayState state = gateway.status().state();
         if (state != GatewayState.SPARE && state != GatewayState.SUPERSEDED) return completedFuture(Set.of());
-        Set<UUID> certified = ConcurrentHashMap.newKeySet();
+        return indexedAmong(ids, Status::isCertified);
+    }
+
+    /// As far as this gateway's own index knows.
+    CompletableFuture<Set<UUID>> cancelledAmong(List<UUID> ids) {
+        return indexedAmong(ids, status -> status == Status.CANCELLED);
+    }
+
+    private CompletableFuture<Set<UUID>> indexedAmong(List<UUID> ids, Predicate<Status> isWanted) {
+        Set<UUID> found = ConcurrentHashMap.newKeySet();
         return CompletableFuture.allOf(ids.stream()
                         .map(id -> gateway.known(id, timeLeft()).thenAccept(known -> {
-                            if (known.isPresent() && known.get().status().isCertified()) certified.add(id);
+                            if (known.isPresent() && isWanted.test(known.get().status())) found.add(id);
                         }))
                         .toArray(CompletableFuture<?>[]::new))
-                .handleAsync((_, _) -> certified, executor);
+                .handleAsync((_, _) -> found, executor);
     }
 
     Duration timeLeft() {

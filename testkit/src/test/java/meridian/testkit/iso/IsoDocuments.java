@@ -42,6 +42,12 @@ public final class IsoDocuments {
                 uetr, amount, account(from), member(from.substring(0, 3)), member(to.substring(0, 3)), account(to));
     }
 
+    /// Of 1.00, from B01-1.
+    public static String withNoUetr(String payee, String endToEnd) {
+        return transaction(UUID.randomUUID(), "B01-1", payee, "1.00")
+                .replaceFirst("<PmtId>.*</PmtId>", "<PmtId><EndToEndId>" + endToEnd + "</EndToEndId></PmtId>");
+    }
+
     public static String account(String identifier) {
         return "<Othr><Id>" + identifier + "</Id></Othr>";
     }

@@ -1,9 +1,8 @@
 package meridian.testkit.live;
 
-import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.statuses;
-import static meridian.testkit.iso.IsoDocuments.transaction;
+import static meridian.testkit.iso.IsoDocuments.withNoUetr;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -25,8 +24,8 @@ class SpacedIdentifiersTest extends LiveMessages {
         "B02-14, 'INV 12\u00a0', 'INV 12 '"
     })
     void onlyTheFirstSpacingPays(String payee, String first, String second) throws Exception {
-        String sent = pacs008(payee, to(payee, first));
-        String copy = pacs008(payee, to(payee, second));
+        String sent = pacs008(payee, withNoUetr(payee, first));
+        String copy = pacs008(payee, withNoUetr(payee, second));
         assertEquals(List.of("ACSC"), submitted(sent));
 
         String report = reportOn(copy);
@@ -38,7 +37,7 @@ class SpacedIdentifiersTest extends LiveMessages {
 
     @Test
     void twinsWaitWithTheirFirst() throws Exception {
-        String twin = to("B02-15", "E");
+        String twin = withNoUetr("B02-15", "E");
         assertEquals(List.of("ACSC", "ACSC"), submitted(pacs008("Jan  8", twin, twin)));
 
         assertEquals(List.of("PDNG", "PDNG"), submitted(pacs008("Jan 8", twin, twin)));
@@ -46,27 +45,23 @@ class SpacedIdentifiersTest extends LiveMessages {
         assertEquals("100002.00", cluster.balance("B02-15"));
     }
 
-    @ParameterizedTest
-    @CsvSource({"B02-16, 'A  1', 'A 1'", "B02-17, 'A  1', 'A   1'"})
-    void oneMessageMayHaveBothSpacings(String payee, String one, String other) throws Exception {
-        String message = pacs008(payee, to(payee, one), to(payee, other));
-        assertEquals(List.of("ACSC", "ACSC"), submitted(message));
-
-        submitted(pacs008(payee, to(payee, "A 1"), to(payee, "A 1")));
-        assertEquals(List.of("ACSC", "ACSC"), submitted(message));
-        assertEquals("100002.00", cluster.balance(payee));
+    @Test
+    void ofTwoSpacingsInOneMessageTheTidyOnePays() throws Exception {
+        assertEquals(
+                List.of("PDNG", "ACSC"),
+                submitted(pacs008("two", withNoUetr("B02-16", "A  1"), withNoUetr("B02-17", "A 1"))));
     }
 
     @Test
     void aCopyInTheSameFileIsNotPaid() throws Exception {
-        String both = pacs008("both", to("B02-19", "A  1")) + pacs008("both", to("B02-19", "A 1"));
+        String both = pacs008("both", withNoUetr("B02-19", "A  1")) + pacs008("both", withNoUetr("B02-19", "A 1"));
         assertEquals(List.of("ACSC", "PDNG"), submitted("<File>" + both + "</File>"));
     }
 
     @Test
     @KnownBug("paid again")
     void norIsWhatAnEarlierReleasePaidWithSurplusSpacesPaidWithoutThem() throws Exception {
-        var file = Files.writeString(dir.resolve("old.xml"), pacs008("old", to("B02-18", "INV  12")));
+        var file = Files.writeString(dir.resolve("old.xml"), pacs008("old", withNoUetr("B02-18", "INV  12")));
         String row = cluster.run("submit --dry-run", file)
                 .succeeded()
                 .lines()
@@ -74,13 +69,8 @@ class SpacedIdentifiersTest extends LiveMessages {
                 .getLast();
         assertSays("applied", send("B01", UUID.fromString(row.split(",", -1)[0]), "B02-18", ""));
 
-        submitted(pacs008("old", to("B02-18", "INV 12")));
+        submitted(pacs008("old", withNoUetr("B02-18", "INV 12")));
         assertEquals("100001.00", cluster.balance("B02-18"), "paid again");
-    }
-
-    private static String to(String payee, String endToEnd) {
-        return transaction(randomUUID(), "B01-1", payee, "1.00")
-                .replaceFirst("<PmtId>.*</PmtId>", "<PmtId><EndToEndId>" + endToEnd + "</EndToEndId></PmtId>");
     }
 
     private List<String> submitted(String message) throws Exception {
