@@ -100,7 +100,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [abandoned-branch-in-object-store](bug-abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
 - [abandoned-calls](bug-abandoned-calls.md): A cold gateway worked only for callers that had gone.
 - [abandoned-segments](bug-abandoned-segments.md): An emptied node took an abandoned branch back from its store.
+- [absent-member-stops-under-restart](bug-absent-member-stops-under-restart.md): An absent member from an abandoned branch stopped itself at every start.
 - [absent-node-above-restart](bug-absent-node-above-restart.md): An absent node with voided blocks never followed a restart, and accused the new members.
+- [absent-node-with-newer-governance-keys](bug-absent-node-with-newer-governance-keys.md): An absent node does not follow a restart below a governance key that it has executed.
 - [accents](bug-accents.md): One bank's accents held up a gateway's other banks.
 - [accept-not-repeatable](bug-accept-not-repeatable.md): An interrupted `genesis accept` could not be run again.
 - [add-node-old-key](bug-add-node-old-key.md): `propose add-node` put a key that was rotated away back in force.
@@ -132,6 +134,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [calls-outlast-timeouts](bug-calls-outlast-timeouts.md): Calls outlasted their timeouts.
 - [cancel-half-runs-another-bank](bug-cancel-half-runs-another-bank.md): A cancel at one bank cut an `account` command short at the others.
 - [cancel-succeeds-with-gateways-held](bug-cancel-succeeds-with-gateways-held.md): `restart cancel` exited with 0 and left the gateways stopped.
+- [cancelled-spacing](bug-cancelled-spacing.md): A cancelled pacs.008 was paid once its spaces were tidied.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
 - [ceremony-after-an-interrupted-change](bug-ceremony-after-an-interrupted-change.md): An interrupted move or change of identity key could not be finished while the ledger stood.
 - [ceremony-below-a-move](bug-ceremony-below-a-move.md): A ceremony from before a node's move seated it at an address where it no longer listened.
@@ -287,6 +290,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [rerun-leaves-node-down](bug-rerun-leaves-node-down.md): A second run of `rotate-node-key` or `move` left the node stopped.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
 - [reserved-id-speaks-for-the-bank](bug-reserved-id-speaks-for-the-bank.md): A caller can use the id of a claim's victory.
+- [respaced-twin](bug-respaced-twin.md): A twin was paid again if its identifier alone gained a space.
 - [restarts-file-missing-or-old](bug-restarts-file-missing-or-old.md): `verify` accepted a voided receipt again at a bank that had finished.
 - [resting-node-in-restart](bug-resting-node-in-restart.md): A restart could not seat a resting node.
 - [restore-holds-all-banks](bug-restore-holds-all-banks.md): A gateway process answered no bank until all were restored.
@@ -326,6 +330,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [spare-never-filled](bug-spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
 - [spare-not-counted](bug-spare-not-counted.md): The commands left a running spare uncounted.
 - [split-amounts](bug-split-amounts.md): An unquoted `1,250.00` was paid as 1.00, and other misread rows.
+- [split-twin-rejected](bug-split-twin-rejected.md): `submit` had a twin rejected because 1.0.0 had paid its like.
 - [stale-absence](bug-stale-absence.md): A command took a stale "no such account" as final.
 - [stale-block-index](bug-stale-block-index.md): A node served the blocks of other heights.
 - [stale-key-request](bug-stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
