@@ -6,7 +6,7 @@
 
 **Cause.** The gateway raised each question to its newest certificate, which no caller had been given and no remaining node had.
 
-**Fix.** `Floor` notes the highest height that the gateway may have given. Without a quorum those reads ask only for that or the caller's, and a page's `as_of` is no higher than it must be. So one gateway's heights still never fall.
+**Fix.** `Floor` notes the highest height that the gateway may have given. Without a quorum those reads ask only for that or the caller's, and a page's `as_of` is no higher than it must be. Only the caller's height is promised: a later test saw such reads fall below an earlier lookup's `as_of` at the same gateway.
 Questions about ids keep the newest certificate, since ISO 20022 decisions rest on them.
 
 **Test.** `OwnFloorTest.aStandbyThatLacksTheGatewaysLastCertificateStillServesThem` failed before.

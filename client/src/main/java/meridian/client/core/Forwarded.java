@@ -23,6 +23,8 @@ final class Forwarded {
 
     private record Entry(Submission answered, long height) {}
 
+    private record Found(Answer answer, @Nullable Kind kind) {}
+
     private record Told(Submission answered, int position, Kind kind, int start, int end) {
         boolean isOf(byte[] packed, OperationCursor cursor) {
             return Arrays.equals(answered.operations(), start, end, packed, cursor.start(), cursor.end());
@@ -30,7 +32,7 @@ final class Forwarded {
     }
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-    private final SequencedMap<UUID, Answer> lookedUp = new LinkedHashMap<>();
+    private final SequencedMap<UUID, Found> lookedUp = new LinkedHashMap<>();
     private int operations;
     private @Nullable Map<UUID, Told> byId;
 
@@ -43,13 +45,14 @@ final class Forwarded {
         byId = null;
     }
 
-    void add(UUID id, Answer found) {
-        lookedUp.put(id, found);
+    void add(UUID id, Answer answer, @Nullable Kind kind) {
+        lookedUp.put(id, new Found(answer, kind));
         if (lookedUp.size() > MAX_OPERATIONS) lookedUp.pollFirstEntry();
     }
 
     void forgetBelow(long height) {
-        while (!lookedUp.isEmpty() && lookedUp.firstEntry().getValue().height() < height) lookedUp.pollFirstEntry();
+        while (!lookedUp.isEmpty() && lookedUp.firstEntry().getValue().answer.height() < height)
+            lookedUp.pollFirstEntry();
         while (!entries.isEmpty() && entries.element().height < height) {
             operations -= entries.remove().answered.size();
             byId = null;
@@ -63,7 +66,8 @@ final class Forwarded {
         var cursor = new OperationCursor(0, submission.operations());
         for (int position = 0; cursor.next(); position++) {
             Told told = all.get(cursor.id());
-            Answer answer = told == null ? lookedUp.get(cursor.id()) : told.answered.get(told.position);
+            Found found = lookedUp.get(cursor.id());
+            Answer answer = told != null ? told.answered.get(told.position) : found != null ? found.answer : null;
             if (answer == null) continue;
             boolean agrees = (told != null && told.isOf(submission.operations(), cursor))
                     || Admission.agreesWithAnother(cursor, answer.status() == Status.CANCELLED);
@@ -82,9 +86,11 @@ final class Forwarded {
         }
     }
 
-    /// The outcome that a write was given here, or null.
+    /// The outcome that a lookup or a write was given here, or null.
     @Nullable
     Lookup find(UUID id, long asOf) {
+        Found found = lookedUp.get(id);
+        if (found != null) return new Lookup(found.answer, found.kind, asOf);
         Told told = byId().get(id);
         if (told == null) return null;
         Answer first = told.answered.get(told.position);
@@ -101,10 +107,12 @@ final class Forwarded {
         for (Entry entry : entries) {
             var cursor = new OperationCursor(0, entry.answered.operations());
             for (int position = 0; cursor.next(); position++) {
-                if (entry.answered.status(position).isCertified())
-                    all.put(
-                            cursor.id(),
-                            new Told(entry.answered, position, cursor.kind(), cursor.start(), cursor.end()));
+                Status status = entry.answered.status(position);
+                if (!status.isCertified()) continue;
+                var told = new Told(entry.answered, position, cursor.kind(), cursor.start(), cursor.end());
+                // What may have been given another's outcome does not show the fields that hold the id.
+                if (Admission.agreesWithAnother(cursor, status == Status.CANCELLED)) all.putIfAbsent(cursor.id(), told);
+                else all.put(cursor.id(), told);
             }
         }
         byId = all;

@@ -178,8 +178,9 @@ final class Forwards {
     }
 
     private @Nullable Lookup remembered(UUID id, @Nullable Lookup lookup) {
-        Answer answer = lookup == null ? null : lookup.answer();
-        if (answer != null && answer.status().isCertified()) forwarded.add(id, answer);
+        if (lookup == null) return null;
+        Answer answer = lookup.answer();
+        if (answer != null && answer.status().isCertified()) forwarded.add(id, answer, lookup.kind());
         return lookup;
     }
 

@@ -61,6 +61,7 @@ public final class Gateway implements Receiver {
     private final Inbox inbox;
     private final GatewayListener listener;
     private final boolean hasOwnFloor;
+    private final boolean hasCaller;
 
     /// Makes a gateway that does nothing until [#start].
     ///
@@ -72,21 +73,34 @@ public final class Gateway implements Receiver {
         engine = new Engine(environment, signer, listener);
         inbox = engine.inbox;
         hasOwnFloor = false;
+        hasCaller = true;
     }
 
-    private Gateway(Gateway same) {
+    private Gateway(Gateway same, boolean hasOwnFloor, boolean hasCaller) {
         environment = same.environment;
         listener = same.listener;
         loop = same.loop;
         engine = same.engine;
         inbox = same.inbox;
-        hasOwnFloor = true;
+        this.hasOwnFloor = hasOwnFloor;
+        this.hasCaller = hasCaller;
     }
 
     /// The same gateway, for a caller whose `minHeight` is the highest height that it has seen anywhere. Its reads hold
     /// at that height or above and need no quorum. With a `minHeight` of 0 they are confirmed as usual.
     public Gateway withOwnFloor() {
-        return hasOwnFloor ? this : new Gateway(this);
+        return hasOwnFloor ? this : new Gateway(this, true, hasCaller);
+    }
+
+    /// The same gateway, for its own work in the background. What [#facts], [#feed] and [#certifiedAmong] return there
+    /// counts as shown to nobody, and they replace no writer. Call [#showThrough] before passing on an outcome.
+    public Gateway withNoCaller() {
+        return new Gateway(this, hasOwnFloor, false);
+    }
+
+    /// Completes once a caller may be shown the bank's outcomes up to this certified height, as by the feed.
+    public CompletableFuture<?> showThrough(long height, Duration timeout) {
+        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.showThrough(height, deadline)));
     }
 
     public void start() {
@@ -221,7 +235,8 @@ public final class Gateway implements Receiver {
 
     /// The same, though it may miss ids that are still open. So it needs no writer, and a suspended bank can ask.
     public CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, Duration timeout) {
-        return read(minHeight, timeout, (floor, deadline) -> engine.reads.certifiedAmong(ids, floor, deadline));
+        return read(
+                minHeight, timeout, (floor, deadline) -> engine.reads.certifiedAmong(ids, floor, hasCaller, deadline));
     }
 
     /// The proven version of a certified block's header. Release 1.0.0 made its blocks in version 1.
@@ -282,7 +297,7 @@ public final class Gateway implements Receiver {
         var reading = aboveFloor(
                 minHeight,
                 (floor, deadline) -> engine.reads
-                        .feed(fromHeight, fromIndex, floor, deadline)
+                        .feed(fromHeight, fromIndex, floor, hasCaller, deadline)
                         .thenCompose(page -> engine.rosters.named(page, deadline)));
         return call(timeout, deadline -> position.read(engine.certificates, () -> reading.apply(deadline)));
     }
@@ -292,9 +307,10 @@ public final class Gateway implements Receiver {
         return feed(fromHeight, fromIndex, 0, minHeight, timeout);
     }
 
-    /// The highest certified height seen, once that is at least `minHeight`.
+    /// The highest certified height seen, once that is at least `minHeight`. Without a quorum it may be a lower one,
+    /// but none below what a read has returned here, or below a handover of [#epochs].
     public CompletableFuture<Long> certifiedHeight(long minHeight, Duration timeout) {
-        return read(minHeight, timeout, engine.reads::reach);
+        return read(minHeight, timeout, engine.reads::certifiedHeight);
     }
 
     /// The committees that it has checked, which cover every height that it has returned. It asks nobody.
@@ -304,7 +320,7 @@ public final class Gateway implements Receiver {
 
     /// The supply, the business day and ledger time.
     public CompletableFuture<LedgerFacts> facts(long minHeight, Duration timeout) {
-        return read(minHeight, timeout, engine.reads::facts);
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.facts(floor, hasCaller, deadline));
     }
 
     /// Makes a spare or superseded gateway the bank's writer, and completes once it is. Writes made meanwhile wait.

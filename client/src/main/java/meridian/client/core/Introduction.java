@@ -29,6 +29,11 @@ final class Introduction {
         sawAnotherWrite |= length > firstSeenLength;
     }
 
+    /// The ledger has shown another's opening, since this gateway sent its own.
+    void sawRival() {
+        sawAnotherWrite = true;
+    }
+
     boolean isNeeded() {
         return settings.gateways() == 0 && (settings.spare() || untold.hasTwin() || sawAnotherWrite);
     }

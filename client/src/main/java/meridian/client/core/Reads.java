@@ -106,16 +106,21 @@ final class Reads {
         });
     }
 
-    CompletableFuture<Long> reach(long minHeight, long deadlineNanos) {
+    CompletableFuture<Long> certifiedHeight(long minHeight, long deadlineNanos) {
+        long lastHandover = certificates.epochs().current().firstHeight() - 1;
+        return reach(Math.max(minHeight, lastHandover), deadlineNanos);
+    }
+
+    private CompletableFuture<Long> reach(long minHeight, long deadlineNanos) {
         CompletableFuture<?> reached =
                 certificates.height() >= minHeight ? completedFuture(minHeight) : head(minHeight, deadlineNanos);
         return reached.thenApply(_ -> floor.give(floor.leastState(minHeight)));
     }
 
-    CompletableFuture<LedgerFacts> facts(long minHeight, long deadlineNanos) {
+    CompletableFuture<LedgerFacts> facts(long minHeight, boolean hasCaller, long deadlineNanos) {
         return headFrom(floor.leastState(minHeight), deadlineNanos).thenApply(head -> {
             var commit = head.anchor.commit();
-            floor.give(commit.height());
+            if (hasCaller) floor.give(commit.height());
             var summary = head.proof.summary();
             long votedDay = head.proof.state().votedDay();
             return new LedgerFacts(commit.height(), commit.timeMillis(), summary.supply(), summary.day(), votedDay);
@@ -149,11 +154,14 @@ final class Reads {
         });
     }
 
-    CompletableFuture<Feed> feed(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
-        return page(fromHeight, fromIndex, minHeight, deadlineNanos)
-                .thenCompose(feed -> feed.entries().isEmpty()
+    CompletableFuture<Feed> feed(
+            long fromHeight, int fromIndex, long minHeight, boolean hasCaller, long deadlineNanos) {
+        CompletableFuture<Feed> page = page(fromHeight, fromIndex, minHeight, deadlineNanos);
+        if (!hasCaller) return page;
+        return page.thenCompose(feed -> feed.entries().isEmpty()
                         ? completedFuture(feed)
-                        : onceIntroduced(feed, feed.entries().getLast().height(), deadlineNanos))
+                        : showThrough(feed.entries().getLast().height(), deadlineNanos)
+                                .thenApply(_ -> feed))
                 .thenCompose(feed -> reach(Math.max(minHeight, feed.throughHeight()), deadlineNanos)
                         .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
     }
@@ -170,9 +178,13 @@ final class Reads {
             var entries = new ArrayList<FeedEntry>();
             for (FeedSection section : page.sections()) entries.addAll(section.entries());
             entries.removeIf(e -> e.height() < fromHeight || (e.height() == fromHeight && e.index() < fromIndex));
-            if (!entries.isEmpty()) shown().addAllThrough(entries.getLast().height());
             return new Feed(entries, through, certificates.height());
         });
+    }
+
+    CompletableFuture<?> showThrough(long height, long deadlineNanos) {
+        shown().addAllThrough(height);
+        return onceIntroduced(height, height, deadlineNanos);
     }
 
     /// Holds back what shows outcomes up to this height until any [Introduction] has been made.
@@ -206,27 +218,28 @@ final class Reads {
     private CompletableFuture<BitSet> usedAmongOnce(List<UUID> ids, long minHeight, long deadlineNanos) {
         if (tenure.seeksWriter())
             return spare.usedAmong(ids, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
-        return certifiedAmong(ids, minHeight, deadlineNanos);
+        return certifiedAmong(ids, minHeight, true, deadlineNanos);
     }
 
     /// The same by what this gateway knows, whether or not it writes.
-    CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
+    CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, boolean hasCaller, long deadlineNanos) {
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Supplier<CompletableFuture<BitSet>> attempt =
-                    () -> usedAmong(ids, head.proof.state().head(), deadlineNanos);
+                    () -> usedAmong(ids, head.proof.state().head(), hasCaller, deadlineNanos);
             return retrying(deadlineNanos, attempt, attempt);
         });
     }
 
-    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last, long deadlineNanos) {
-        introduce(tenure.chain().marker().height(), deadlineNanos);
+    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last, boolean hasCaller, long deadlineNanos) {
+        if (hasCaller) introduce(tenure.chain().marker().height(), deadlineNanos);
+        boolean mayUseIndex = hasCaller ? tenure.mayAnswerFromIndex() : tenure.trustsIndex();
         boolean hasIndexed =
                 last.sequence() <= tenure.chain().length() && tenure.chain().unindexedOperations() == 0;
-        if (!tenure.mayAnswerFromIndex() || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
+        if (!mayUseIndex || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
             return later("the gateway is behind its chain");
         }
         var used = new BitSet();
-        for (int i = 0; i < ids.size(); i++) used.set(i, peek(ids.get(i)).answer() != null);
+        for (int i = 0; i < ids.size(); i++) used.set(i, tenure.knows(ids.get(i)));
         // An index that has just failed knows nothing.
         return whileLive(() -> completedFuture(used));
     }
@@ -252,7 +265,7 @@ final class Reads {
 
     /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
     Lookup find(UUID id) {
-        Lookup found = peek(id);
+        Lookup found = tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
         Answer answer = found.answer();
         if (answer == null || !isCertified(found)) return found;
         floor.returned(answer.height());
@@ -262,10 +275,6 @@ final class Reads {
 
     Shown shown() {
         return tenure.writes().callers().shown();
-    }
-
-    private Lookup peek(UUID id) {
-        return tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
     }
 
     private static boolean isCertified(Lookup lookup) {

@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -159,9 +160,12 @@ final class Tenure implements BankChain.Listener {
     }
 
     /// A gateway that starts first gives the nodes a moment to tell it of any restart ceremony.
+    boolean trustsIndex() {
+        return chain.isTrusted() && (certificates.height() > 0 || fitness.lacksQuorum());
+    }
+
     boolean mayAnswerFromIndex() {
-        return chain.isTrusted()
-                && (certificates.height() > 0 || fitness.lacksQuorum())
+        return trustsIndex()
                 && (state == WRITING || mayShowThrough(chain.marker().height()));
     }
 
@@ -185,13 +189,23 @@ final class Tenure implements BankChain.Listener {
 
     /// What this gateway knows of an id. The answer is null if that is nothing.
     Lookup find(long idHigh, long idLow, long asOf) {
+        return find(idHigh, idLow, asOf, mayAnswerFromIndex());
+    }
+
+    /// Whether it knows anything of an id, even if it may not show that yet.
+    boolean knows(UUID id) {
+        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0, trustsIndex());
+        return found.answer() != null;
+    }
+
+    private Lookup find(long idHigh, long idLow, long asOf, boolean mayUseIndex) {
         long handle = outbox.ids().find(idHigh, idLow);
         if (handle != OpenIds.ABSENT) {
             Parcel parcel = outbox.ids().parcel(handle);
             int slot = outbox.ids().slot(handle);
             return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
         }
-        if (!mayAnswerFromIndex()) return new Lookup(null, asOf);
+        if (!mayUseIndex) return new Lookup(null, asOf);
         try {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
             if (entry != null)
@@ -335,6 +349,7 @@ final class Tenure implements BankChain.Listener {
         boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
         // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
         boolean isRivals = isOpening && earlier == null;
+        if (opening != null && isRivals) introduction.sawRival();
         if (opening != null && isRivals && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
         else if (oursApplied || (opening != null && isOpening)) enter(OPENING, true);
     }
@@ -342,6 +357,7 @@ final class Tenure implements BankChain.Listener {
     @Override
     public void sawHead(ChainHead head) {
         if (!hasOpened) introduction.sawLength(head.sequence());
+        if (state == WRITING && !chain.knownOpening().equals(opening)) introduction.sawRival();
         sawAnotherWriter |= state == WRITING && !head.opening().equals(opening);
     }
 

@@ -150,7 +150,7 @@ public final class DayBook implements AutoCloseable {
     /// False if the disk is too full.
     private boolean catchUp() throws IOException, RocksDBException {
         // Any height above 0 spares the members a question.
-        LedgerFacts now = await(gateway.withOwnFloor().facts(1, PATIENCE));
+        LedgerFacts now = await(gateway.withOwnFloor().withNoCaller().facts(1, PATIENCE));
         int current = feed.lineage();
         open(current);
         if (!hasRoom(current)) return false;

@@ -12,7 +12,7 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Handover;
 import org.jspecify.annotations.Nullable;
 
-/// Reads stretches of a bank's feed, and blocks meanwhile.
+/// Reads stretches of a bank's feed, and blocks meanwhile. They count as [shown to nobody][Gateway#withNoCaller].
 ///
 /// @param patience for each page
 record ProvenFeed(Gateway gateway, Duration patience) {
@@ -72,7 +72,7 @@ record ProvenFeed(Gateway gateway, Duration patience) {
         private void askFrom(long height) {
             next = height > toHeight
                     ? null
-                    : feed.gateway.withOwnFloor().feed(height, 0, Feed.PRESENT, toHeight, feed.patience);
+                    : feed.gateway.withOwnFloor().withNoCaller().feed(height, 0, Feed.PRESENT, toHeight, feed.patience);
         }
     }
 }

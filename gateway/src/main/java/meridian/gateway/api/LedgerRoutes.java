@@ -26,18 +26,14 @@ final class LedgerRoutes {
     private static CompletionStage<Response> roster(Call call) {
         var gateway = call.gateway();
         var timeout = call.readTimeout();
-        return gateway.confirmRoster(timeout)
-                .thenCompose(roster -> call.answer(
-                        gateway.epochs(timeout),
-                        epochs -> Response.of(
-                                200,
-                                "application/json",
-                                new RosterFile(
-                                                gateway.genesis().hash(),
-                                                gateway.status().height(),
-                                                roster,
-                                                epochs.handoversTo(epochs.epoch()))
-                                        .toJson())));
+        return gateway.confirmRoster(timeout).thenCompose(roster -> {
+            var height = gateway.withOwnFloor().certifiedHeight(gateway.status().height(), timeout);
+            var file = height.thenCombine(
+                    gateway.epochs(timeout),
+                    (asOf, epochs) ->
+                            new RosterFile(gateway.genesis().hash(), asOf, roster, epochs.handoversTo(epochs.epoch())));
+            return call.answer(file, found -> Response.of(200, "application/json", found.toJson()));
+        });
     }
 
     private static CompletionStage<Response> epochs(Call call) {

@@ -43,7 +43,8 @@ public record FirstMarks(Gateway gateway, Inheritance inheritance) {
     private void markAsSpare() {
         if (hasEnded() || !inheritance.hasNote()) return;
         LedgerCalls ledger = LedgerCalls.inBackground(gateway);
-        var _ = gateway.certifiedAmong(List.of(Inheritance.RECORDED), LedgerCalls.NEWEST, ledger.timeLeft())
+        var _ = gateway.withNoCaller()
+                .certifiedAmong(List.of(Inheritance.RECORDED), LedgerCalls.NEWEST, ledger.timeLeft())
                 .thenCompose(used ->
                         used.isEmpty() && standsBy() ? inheritance.recorded(ledger) : completedFuture(!used.isEmpty()))
                 .whenComplete((isDone, failure) -> {

@@ -23,7 +23,7 @@ record UnsealedFeed(Gateway gateway) implements UnsealedFile.Source {
         long through = 0;
         do {
             long from = through + 1;
-            Feed page = insist(() -> gateway.withOwnFloor().feed(from, 0, Feed.PRESENT, from, PATIENCE));
+            Feed page = insist(() -> gateway.withOwnFloor().withNoCaller().feed(from, 0, Feed.PRESENT, from, PATIENCE));
             for (FeedEntry each : page.entries()) {
                 if (isUnsealed(each)) sink.add(new Paid(each.id(), each.account(), each.counterparty(), each.amount()));
             }

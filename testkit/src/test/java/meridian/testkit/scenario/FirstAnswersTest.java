@@ -126,6 +126,52 @@ class FirstAnswersTest {
         requireReplayAfterALookupAt(spare);
     }
 
+    @Test
+    void aSupersededGatewayShowsNothingUntilItsSuccessorHasAnsweredIt() {
+        writer.kill();
+        SimGateway former = bank.addGateway(0, false);
+        resend(former, transfer());
+        silence(former);
+        silence(writer);
+        writer.stateGateways(0);
+        writer.start();
+        await(writer.core().takeOver(ofSeconds(5)));
+        consortium.await("it to give way", () -> former.core().status().state() == GatewayState.SUPERSEDED);
+
+        requireNewOnlyIfNotShownAt(former, paidAfterItsTimeout());
+    }
+
+    @Test
+    void aReadWithNoCallerLeavesAnOutcomeNewUntilItIsPassedOn() {
+        Operation late = paidAfterItsTimeout();
+        readWithNoCaller(writer, late);
+        assertFalse(resend(writer, late).replayed());
+
+        late = paidAfterItsTimeout();
+        await(writer.core().showThrough(placeOf(late).height(), ofSeconds(5)));
+        assertTrue(resend(writer, late).replayed());
+    }
+
+    @Test
+    void aReadWithNoCallerReplacesNoWriter() {
+        Operation late = paidAfterItsTimeout();
+        writer.kill();
+        SimGateway spare = bank.addUnannouncedSpare();
+        consortium.runFor(ofSeconds(2));
+        readWithNoCaller(spare, late);
+        consortium.runFor(ofSeconds(5));
+
+        assertEquals(GatewayState.SPARE, spare.core().status().state());
+    }
+
+    private void readWithNoCaller(SimGateway gateway, Operation paid) {
+        var reader = gateway.core().withNoCaller();
+        var page = await(reader.feed(placeOf(paid).height(), 0, 0, ofSeconds(5)));
+        assertEquals(paid.id(), page.entries().getFirst().id());
+        assertTrue(await(reader.certifiedAmong(List.of(paid.id()), 0, ofSeconds(5)))
+                .get(0));
+    }
+
     private SimGateway unheardAndNoSpare() {
         SimGateway other = bank.addGateway(0, false);
         silence(other);

@@ -93,6 +93,30 @@ class OwnFloorTest {
     }
 
     @Test
+    void aReadWithNoCallerReturnsNoSuchHeight() {
+        long height = send(writer, transfer()).height();
+        leaveTheStandbyBehind(() -> {
+            await(writer.core().withNoCaller().facts(0, ofSeconds(5)));
+            await(writer.core().withNoCaller().feed(1, 0, 0, ofSeconds(5)));
+        });
+
+        requireProven(writer.balance(alice.id(), height, true));
+    }
+
+    @Test
+    void theHeightOfTheEpochsCoversTheirLastHandoverInAnOutage() {
+        send(writer, transfer());
+        EpochsTest.handOver(consortium, consortium.voters().getFirst());
+        consortium.runFor(ofSeconds(5));
+        consortium.members().forEach(Host::kill);
+        consortium.runFor(ofSeconds(10));
+
+        long asOf = await(writer.core().withOwnFloor().certifiedHeight(1, ofSeconds(5)));
+        var epochs = await(writer.core().epochs(ofSeconds(5)));
+        assertTrue(asOf >= epochs.handoversFrom(0).getLast().last().height());
+    }
+
+    @Test
     @KnownBug("nothing was proven")
     void aStandbyThatStartsInTheOutageServesThem() {
         long height = send(writer, transfer()).height();
@@ -181,6 +205,32 @@ class OwnFloorTest {
         consortium.runFor(ofSeconds(3));
 
         requireProven(writer.lookup(paid.id(), height, true));
+    }
+
+    @Test
+    void aLateCancelDoesNotMakeASpareForgetItsEarlyAnswer() {
+        Operation paid = transfer();
+        long height = answerEarlyAndLoseTheCommits(spare, paid);
+        assertTrue(send(spare, new Operation.Cancel(paid.id())).isApplied());
+        writer.kill();
+        consortium.runFor(ofSeconds(3));
+
+        requireProven(spare.lookup(paid.id(), height, true));
+        assertTrue(send(spare, paid).isApplied());
+    }
+
+    @Test
+    void aSpareRepeatsAnEarlyOutcomeThatItHasOnlyLookedUp() {
+        Operation paid = transfer();
+        long height = answerEarlyAndLoseTheCommits(writer, paid);
+        var first = await(spare.lookup(paid.id(), height, true));
+        writer.kill();
+        consortium.runFor(ofSeconds(3));
+
+        var again = spare.lookup(paid.id(), height, true);
+        requireProven(again);
+        assertEquals(first.answer(), again.join().answer());
+        assertEquals(first.kind(), again.join().kind());
     }
 
     @Test
