@@ -9,11 +9,11 @@ Four members that rotated at once stopped the ledger with no fault.
 **Cause.** Three seconds after offering its act, the command took silence to mean that the peers had cut the node off, and switched it.
 In a stall they had not, and the act needed its vote. `bank move` did the same.
 
-**Fix.** A new change begins only once the ledger is seen to advance. The node then switches when a node in the folder lists the change, or when it says itself
-that it is out of touch. While it reports that the committee stalls, the command goes on offering the act, for up to ten minutes.
+**Fix.** A new change begins only once the ledger is seen to advance. The node then switches when a node in the folder lists the change, or when it
+[is cut off](bug-cut-off-misjudged.md). Until then the command goes on offering the act, however long the stall lasts. A first version gave up after ten minutes, and its act could then cut the node off.
 
-**What is left.** If the ledger stops just after that check, and the stall outlasts the wait or takes all other members, the command still exits with 1, and its act can take effect later.
-It says to run it again, which finishes the change.
+**Still open.** If the command is killed or fails between its offer and the switch, the act cuts the node off until the command is run again. Only a node that changes its key or port by itself could cure that,
+which was not attempted. `TroubledChangesTest.aMemberTakesUpItsNewKeyThoughTheCommandEndsBeforeTheSwitch` is expected to fail.
 
 **Test.** `TroubledChangesTest.aMemberThatTheQuorumNeedsKeepsItsKeyUntilTheOthersHaveTheNewOne`. In the case that first showed it, payments resume 1 s after the pause, for a key and for a move.
 

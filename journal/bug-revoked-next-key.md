@@ -6,6 +6,10 @@
 
 **Cause.** Nothing tells a key that was never added from one that was revoked.
 
-**Fix.** `bank revoke-key` deletes a `.next` file that holds the key.
+**Failed attempt.** `bank revoke-key` deleted a `.next` file that held the key. That missed `propose revoke-key`, which another bank may run.
+
+**Fix.** A rotation uses a payment, gateway or treasury key from a `.next` file only if it is in force. Otherwise it makes a new one, once it has seen the ledger advance.
+
+**Cost.** Such a run takes 2 s longer, and fails while the ledger stands.
 
 **Test.** `RunAgainTest.aRotationDoesNotBringBackAKeyThatWasRevokedAfterAnInterruptedOne`.

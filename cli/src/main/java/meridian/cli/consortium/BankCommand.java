@@ -50,11 +50,7 @@ public final class BankCommand extends CommandGroup {
                     + " is suspended, so the key cannot pay; before it is reinstated, have the banks enact 'meridian propose revoke-key "
                     + own.name() + " " + key + "'");
         }
-        PublicKey revoked = PublicKey.fromHex(key);
-        for (Change.KeyKind kind : Change.KeyKind.values()) {
-            if (kind != Change.KeyKind.GOVERNANCE) new ChangingKey(own.keyFile(kind)).abandon(revoked);
-        }
-        own.enact(new Change.RevokeKey(own.name(), revoked));
+        own.enact(new Change.RevokeKey(own.name(), PublicKey.fromHex(key)));
     }
 
     @Command(

@@ -65,6 +65,7 @@ final class KeyRotation {
     private PublicKey replace(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
         if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
+        if (kind != Change.KeyKind.GOVERNANCE) dropNextUnlessInForce(key, kind);
         if (keepsOld && !key.hasNext() && inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND) {
             PublicKey held = KeyFile.read(key.file()).key();
             if (!inForce(kind).getLast().equals(held)) throw twoInForce();
@@ -82,6 +83,15 @@ final class KeyRotation {
         if (kind == Change.KeyKind.GOVERNANCE) key.adoptAndKeepOld();
         else key.adopt();
         return fresh.key();
+    }
+
+    /// An earlier run's key may have been revoked since. While the ledger stands, its act may also still be waiting.
+    private void dropNextUnlessInForce(ChangingKey key, Change.KeyKind kind) throws IOException, InterruptedException {
+        if (!key.hasNext()) return;
+        PublicKey left = key.next().key();
+        if (inForce(kind).contains(left)) return;
+        OwnNodes.requireProgress(cluster);
+        if (!inForce(kind).contains(left)) key.abandon(left);
     }
 
     /// A restart ceremony may go on from the middle of a rotation that came before the one which made the file.

@@ -7,8 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -29,15 +32,17 @@ import meridian.protocol.roster.Node;
 import meridian.replica.membership.MembershipState;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
+import tools.jackson.databind.JsonNode;
 
 /// Changes a node's identity key or address, or removes it, on the ledger and in its files.
 ///
 /// Peers hang up on the old one the moment that they execute the act, perhaps before this node has the block. So the
 /// node also switches once it is cut off, and goes back if the ledger turns out not to know the new one. Until then it
-/// stays as it is, since the act may need its vote.
+/// stays as it is, since the act may need its vote. An act that is offered in an outage takes effect at its end, so no
+/// change begins in one, and one that has begun waits for that.
 final class NodeChanges {
     private static final Duration BEFORE_CUT_OFF = Duration.ofSeconds(3);
-    private static final Duration LONGEST_STALL = Duration.ofMinutes(10);
+    private static final int MAX_SWITCHES = 3;
     private static final int MAX_OFFERS = 10;
 
     private interface Edit {
@@ -78,13 +83,14 @@ final class NodeChanges {
         var _ = KeyFile.read(own.keyFile(Change.KeyKind.GOVERNANCE));
         key.undo();
         if (!key.hasNext()) {
-            requireProgress();
+            OwnNodes.requireProgress(cluster);
             if (key.isLost()) new FormerKeyFiles(key.file()).add(listed);
         }
         Signer fresh = key.next();
         Predicate<Node> isListed = shown -> shown.identityKey().equals(fresh.key());
         switchOver(
                 new Change.ReplaceNodeKey(node.name(), ProvenKey.of(fresh, node.name(), own.domain())),
+                CutOff::ofKey,
                 isListed,
                 (_, state) -> isListed.test(state.roster().requireNode(node.name())),
                 key::adoptOnTrial,
@@ -107,14 +113,20 @@ final class NodeChanges {
         }
         // A node that cannot listen at its new address could not hear of its move back.
         if (next.port() != before().listen().port()) OwnPorts.requireFree(cluster, node.name(), next.port());
-        if (!Files.exists(unfinished) && !isCutOff()) requireProgress();
+        if (!Files.exists(unfinished) && !isAtWrongAddress()) OwnNodes.requireProgress(cluster);
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         // Only this act counts: a node that is behind may list the address from before its last move.
-        switchOver(change, shown -> shown.address().equals(to), OwnNodes::isEnacted, () -> listenOn(next), () -> {
-            if (before().advertised().equals(to)) new LastMove(cluster, node).note(to);
-            else listenOn(before.listen());
-        });
+        switchOver(
+                change,
+                CutOff::ofAddress,
+                shown -> shown.address().equals(to),
+                OwnNodes::isEnacted,
+                () -> listenOn(next),
+                () -> {
+                    if (before().advertised().equals(to)) new LastMove(cluster, node).note(to);
+                    else listenOn(before.listen());
+                });
         new LastMove(cluster, node).note(to);
         DurableFiles.delete(unfinished);
     }
@@ -163,6 +175,7 @@ final class NodeChanges {
 
     private void switchOver(
             Change.Own change,
+            Function<Supplier<Optional<JsonNode>>, CutOff> watch,
             Predicate<Node> isListed,
             BiPredicate<Act.Governance, MembershipState> isDone,
             Edit edit,
@@ -171,43 +184,48 @@ final class NodeChanges {
         Act.Governance act = own.signed(change);
         Predicate<MembershipState> isInForce = state -> isDone.test(act, state);
         var restart = new NodeRestart(cluster, node);
-        boolean wasRunning = isRunning() || restart.isUnfinished();
         if (isRunning()) new Processes(cluster).requireRestartable(node);
+        boolean wasRunning = isRunning() || restart.isUnfinished();
         try (var nodes = new OwnNodes(cluster)) {
-            boolean isPrinted = !isInForce.test(OwnNodes.stateOf(cluster)) && nodes.enactWithin(BEFORE_CUT_OFF, act);
-            if (!isPrinted) awaitCutOff(nodes, act, isListed);
-            edit.make();
-            if (wasRunning) restart.run();
-            if (nodes.awaitState(isInForce)) {
-                if (!isPrinted) Terminal.out().println("in force: " + change.describe());
-                return;
+            Predicate<MembershipState> lists =
+                    state -> isListed.test(state.roster().requireNode(node.name()));
+            boolean isNeeded = !isInForce.test(OwnNodes.awaitStateOf(cluster));
+            for (int switches = 0; switches < MAX_SWITCHES; switches++) {
+                boolean isPrinted = false;
+                try {
+                    isPrinted = switches == 0 && isNeeded && nodes.enactWithin(BEFORE_CUT_OFF, act);
+                    if (!isPrinted) awaitCutOff(nodes, act, lists, watch.apply(() -> nodes.overviewOf(node)));
+                } catch (CommandFailure refusal) {
+                    // An earlier run's act may have come first.
+                    if (!nodes.show(isInForce)) throw refusal;
+                }
+                edit.make();
+                if (wasRunning || isRunning()) restart.run();
+                if (nodes.awaitState(isInForce)) {
+                    if (!isPrinted) Terminal.out().println("in force: " + change.describe());
+                    return;
+                }
+                boolean wasListed = nodes.show(lists);
+                undo.make();
+                if (wasRunning || isRunning()) restart.run();
+                if (wasListed) break;
             }
         }
-        undo.make();
-        if (wasRunning) restart.run();
         throw notInEffect();
     }
 
-    private void awaitCutOff(OwnNodes nodes, Act.Governance act, Predicate<Node> isListed)
-            throws IOException, InterruptedException {
-        Predicate<MembershipState> isTime =
-                state -> isListed.test(state.roster().requireNode(node.name())) || !isRunning() || nodes.isCutOff(node);
-        if (isTime.test(OwnNodes.awaitStateOf(cluster))) return;
+    private static void awaitCutOff(OwnNodes nodes, Act.Governance act, Predicate<MembershipState> lists, CutOff cutOff)
+            throws InterruptedException {
+        if (nodes.show(lists)) return;
         Terminal.note("waiting for the ledger to take the change; if you stop this command, run it again");
-        nodes.offerUntil(isTime, LONGEST_STALL, act);
+        nodes.offerUntil(lists.or(_ -> cutOff.hasLasted()), act);
     }
 
-    /// An act that is offered in an outage takes effect at its end, when no command may be left to switch the node.
-    private void requireProgress() throws IOException, InterruptedException {
+    /// The first look makes the node ask the members.
+    private boolean isAtWrongAddress() throws IOException, InterruptedException {
         try (var nodes = new OwnNodes(cluster)) {
-            if (nodes.awaitProgress()) return;
-        }
-        throw new CommandFailure("no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
-    }
-
-    private boolean isCutOff() throws IOException {
-        try (var nodes = new OwnNodes(cluster)) {
-            return nodes.isCutOff(node);
+            CutOff cutOff = CutOff.ofAddress(() -> nodes.overviewOf(node));
+            return !nodes.areCurrent() && (cutOff.isSeen() || (!nodes.seeProgress() && cutOff.isSeen()));
         }
     }
 

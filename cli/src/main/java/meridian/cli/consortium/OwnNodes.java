@@ -1,7 +1,5 @@
 package meridian.cli.consortium;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -23,10 +21,12 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.replica.membership.MembershipState;
+import tools.jackson.databind.JsonNode;
 
 /// The ledger's membership as the nodes in this folder have executed it. A bank believes its own nodes.
 public final class OwnNodes implements AutoCloseable {
@@ -39,8 +39,6 @@ public final class OwnNodes implements AutoCloseable {
     private static final Duration LOADING = Duration.ofMinutes(10);
     /// More than can be down while the ledger runs, where the folder is a whole sandbox.
     private static final int MAX_ASKED = 14;
-
-    private static final List<String> STALLS_OF_OTHERS = List.of("no_quorum", "leader_stuck", "no_certificates");
 
     private record Reading(Entry node, long height, MembershipState state) {}
 
@@ -98,10 +96,9 @@ public final class OwnNodes implements AutoCloseable {
         return done.isPresent();
     }
 
-    /// Goes on offering an act, until the condition holds or the limit has passed.
-    void offerUntil(Predicate<MembershipState> condition, Duration limit, Act.Governance act)
-            throws InterruptedException {
-        var _ = await(limit, condition, node -> offerAgain(node, act));
+    /// Goes on offering an act, until the condition holds or the act is refused, as it is once it has expired.
+    void offerUntil(Predicate<MembershipState> condition, Act.Governance act) throws InterruptedException {
+        var _ = await(Duration.ofNanos(Long.MAX_VALUE), condition, node -> offerAgain(node, act));
     }
 
     /// Whether any node executes a block within two seconds, in which even an idle ledger makes several.
@@ -121,6 +118,13 @@ public final class OwnNodes implements AutoCloseable {
             if (seeProgress()) return true;
         }
         return false;
+    }
+
+    static void requireProgress(Cluster cluster) throws IOException, InterruptedException {
+        try (var nodes = new OwnNodes(cluster)) {
+            if (nodes.awaitProgress()) return;
+        }
+        throw new CommandFailure("no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
     }
 
     /// Like [#stateOf], but a node that runs has time to answer.
@@ -155,14 +159,16 @@ public final class OwnNodes implements AutoCloseable {
                         .isPresent());
     }
 
-    /// Whether this node says that it is out of touch with the members, and not just that they certify nothing.
-    boolean isCutOff(Entry node) {
-        return http.probe(node, "/health", TIMEOUT)
+    Optional<JsonNode> overviewOf(Entry node) {
+        return http.probe(node, "/v1/overview", TIMEOUT)
                 .join()
-                .filter(answer -> answer.statusCode() != 200)
-                .map(answer -> new String(answer.body(), UTF_8))
-                .filter(health -> STALLS_OF_OTHERS.stream().noneMatch(code -> health.contains('"' + code + '"')))
-                .isPresent();
+                .filter(answer -> answer.statusCode() == 200)
+                .map(answer -> Json.parse(answer.body()));
+    }
+
+    /// False if no node answers.
+    boolean show(Predicate<MembershipState> condition) {
+        return tryNewest().map(Reading::state).filter(condition).isPresent();
     }
 
     boolean awaitRoster(Predicate<Roster> condition) throws InterruptedException {
@@ -195,11 +201,15 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     private void offer(Entry node, Act act) throws InterruptedException {
-        http.exchange(
-                node,
-                ClusterHttp.request(node, "/v1/acts", TIMEOUT)
-                        .setHeader("Content-Type", "application/octet-stream")
-                        .POST(BodyPublishers.ofByteArray(act.toBytes().array())));
+        try {
+            http.exchange(
+                    node,
+                    ClusterHttp.request(node, "/v1/acts", TIMEOUT)
+                            .setHeader("Content-Type", "application/octet-stream")
+                            .POST(BodyPublishers.ofByteArray(act.toBytes().array())));
+        } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow _) {
+            // It may have taken the act, so the caller must go on looking. That offers it again.
+        }
     }
 
     /// The node refuses an act that took effect a moment ago, which is no failure.

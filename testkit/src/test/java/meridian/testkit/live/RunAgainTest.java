@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// An operator's commands after an interruption or a mistake, on one sandbox. None may strand the bank.
 class RunAgainTest {
@@ -241,8 +243,9 @@ class RunAgainTest {
         }
     }
 
-    @Test
-    void aRotationDoesNotBringBackAKeyThatWasRevokedAfterAnInterruptedOne() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRotationDoesNotBringBackAKeyThatWasRevokedAfterAnInterruptedOne(boolean isByProposal) throws Exception {
         Path file = dir.resolve("banks/B01/gateway.key");
         byte[] old = Files.readAllBytes(file);
         run("bank rotate-key gateway --keep-old --bank B01");
@@ -250,7 +253,8 @@ class RunAgainTest {
         DurableFiles.copy(file, file.resolveSibling("gateway.key.next"));
         Files.write(file, old);
 
-        run("bank revoke-key " + leaked + " --bank B01");
+        if (isByProposal) enact("revoke-key B01 " + leaked);
+        else run("bank revoke-key " + leaked + " --bank B01");
         run("bank rotate-key gateway --bank B01");
         assertFalse(roster().requireBank("B01").gatewayKeys().contains(leaked));
     }
@@ -341,7 +345,7 @@ class RunAgainTest {
     }
 
     private static void enact(String change) {
-        Path file = dir.resolve(change.substring(0, 6) + ".json");
+        Path file = dir.resolve(change.replace(' ', '-') + ".json");
         run("propose " + change + " --out " + file);
         approveAndEnact(file);
     }

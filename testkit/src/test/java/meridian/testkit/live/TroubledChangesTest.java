@@ -11,7 +11,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import meridian.cli.cluster.Processes;
+import meridian.protocol.crypto.PublicKey;
+import meridian.testkit.KnownBug;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,19 +39,54 @@ class TroubledChangesTest extends CeremonySandbox {
     /// With a new key from an earlier run, the command offers its act although the ledger stands.
     @Test
     void aMemberThatTheQuorumNeedsKeepsItsKeyUntilTheOthersHaveTheNewOne() throws Exception {
+        rotateInAStall("core-2");
+    }
+
+    @Test
+    void soDoesOneThatReachesNoOtherMember() throws Exception {
+        rotateInAStall("core-1 core-2");
+    }
+
+    private void rotateInAStall(String returning) throws Exception {
         KeyFile.create(identity.resolveSibling("identity.key.next"));
         ProcessHandle member = member().orElseThrow();
-        run("down core-2 core-4");
+        run("down core-4 " + returning);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
             Future<Integer> command = threads.submit(() -> exitCode(ROTATE));
-            Thread.sleep(Duration.ofSeconds(10));
-            boolean wasLeftAlone = member.isAlive();
-            var _ = exitCode("start core-2");
-
-            assertTrue(wasLeftAlone, "it was switched to a key that nobody knows");
-            assertEquals(0, command.get());
+            try {
+                Thread.sleep(Duration.ofSeconds(10));
+                assertTrue(member.isAlive(), "it was switched to a key that nobody knows");
+                var _ = exitCode("start " + returning);
+                assertEquals(0, command.get(5, TimeUnit.MINUTES));
+            } finally {
+                command.cancel(true);
+            }
         }
         awaitPayment();
+    }
+
+    @Test
+    void aRunThatCannotSignLeavesTheKeyOnTrialInItsFile() throws Exception {
+        DurableFiles.copy(identity, root.resolve("replaced.key"));
+        run(ROTATE);
+        PublicKey inForce = KeyFile.read(identity).key();
+        Files.move(root.resolve("replaced.key"), identity.resolveSibling("identity.key.old"));
+        Files.delete(dir.resolve("banks/B03/governance.key"));
+
+        assertEquals(1, exitCode(ROTATE));
+        assertEquals(inForce, KeyFile.read(identity).key());
+    }
+
+    @Test
+    @KnownBug("the member stays cut off")
+    void aMemberTakesUpItsNewKeyThoughTheCommandEndsBeforeTheSwitch() throws Exception {
+        Path unwritable = DurableFiles.draftOf(identity.resolveSibling("identity.key.old"));
+        Files.createDirectories(unwritable.resolve("full"));
+        assertEquals(1, exitCode(ROTATE));
+        awaitPayment();
+        run("down core-4");
+
+        assertEquals(0, exitCode("pay B01-1 B02-1 1.00 --timeout 15"), "the member stays cut off");
     }
 
     @Test
