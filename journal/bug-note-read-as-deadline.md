@@ -10,7 +10,7 @@
 separator. The second also stops `Invoices 12, 13,75.50` from paying 13. `Openings` shows how a cell was written, so a quoted text is never in doubt.
 
 **What no reader can find.** Under `#note,amount,#fee`, a program writes the note `Invoices 12`, the amount 13 and the fee 75.50 as `Invoices 12,13,75.50`. A person who means 75.50 and forgets both the quotes and the
-last cell writes the same bytes. In a file of whole rows, a reader that refuses the one refuses the other, and with it every export that has a number after its amount. `aFileWhoseRowsAreAllWholeIsReadAsItStands` holds that side.
+last cell writes the same bytes. In a file of whole rows, a reader that refuses the one refuses the other, and with it every export that has an unquoted text before its amount and a number after it. `aFileWhoseRowsAreAllWholeIsReadAsItStands` holds that side.
 
 **Test.** `TransferCsvTest.theEndOfANoteIsNotTakenForATerm`, of which eight cases failed before, and `quotesAndSpacesAreSeenFarIntoAFile`.
 

@@ -16,6 +16,8 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.csv.Spellings;
+import meridian.gateway.csv.Columns;
+import meridian.gateway.csv.CsvInput;
 import meridian.gateway.json.OrderForm;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.wire.MalformedException;
@@ -140,6 +142,8 @@ class TransferCsvTest {
         amount,#note,linked            | 5.00,Flat 12, 1                      | always
         amount,#note,currency          | 5.00,Acme, Ltd                       | always
         #note,amount,#checked          | Invoices 12, 13,75.50                | always
+        #note,amount,#fee              | Invoices 12, 13,"1,275.50"           | always
+        #note,amount,#fee              | Invoices 12, 13, 1275.50             | always
         #note,amount,#a,#b             | Invoices 12, 13, 14,75.50            | always
         #note,amount,deadline_ms       | Paid 12.50,13.75,7550                | always
         amount,#note,reference         | 5.00,Invoices 12,13                  | short
@@ -202,6 +206,17 @@ class TransferCsvTest {
     void aNoteOfSeveralLinesMayNameInvoicesAndAccounts() throws IOException {
         String text = "id,from,to,amount,#note\nID,A,B,1.00,\"Invoices\nINV-1,INV-2,B,3.00,more\"\n";
         assertEquals(1, readWithNames(text, false).size());
+    }
+
+    @Test
+    void aNoteMayEndInALineThatLooksLikeAnAccount() {
+        assertDoesNotThrow(readingAccounts("B01-5,\"Court order\nCASE-4711\"\n"));
+        assertThrows(MalformedException.class, readingAccounts("B01-5,\"\nB01-6,\"\n"));
+    }
+
+    private static Executable readingAccounts(String rows) {
+        var bytes = new ByteArrayInputStream(("account,#note\n" + rows).getBytes(UTF_8));
+        return () -> CsvInput.read("file", bytes, Columns.needing("account"), _ -> {});
     }
 
     private static boolean isRefusedAsShifted(String text) throws IOException {

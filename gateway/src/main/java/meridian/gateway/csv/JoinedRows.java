@@ -31,8 +31,10 @@ final class JoinedRows {
     private boolean holdsARow(String cell, int column) {
         List<String[]> lines =
                 cell.lines().map(line -> separator.split(line, -1)).toList();
+        // No stray mark closes a row's first cell, so a last line with no separator is the end of a text.
+        boolean endsInText = lines.getLast().length == 1 && !cell.endsWith("\n") && !cell.endsWith("\r");
         // A line break at the cell's very end leaves no further line, and then nothing stands before the cell.
-        return IntStream.range(column == 0 ? 0 : 1, lines.size())
+        return IntStream.range(column == 0 ? 0 : 1, lines.size() - (endsInText ? 1 : 0))
                 .anyMatch(next -> needed.stream().allMatch(name -> {
                     int place = header.names().indexOf(name);
                     return place < column

@@ -24,6 +24,7 @@ final class ShiftedCells {
     private static final String ADVICE = "put the text in quotation marks";
     private static final String DEADLINE = "deadline_ms";
     private static final Pattern TIME_MS = Pattern.compile("[0-9]{13}");
+    private static final Pattern ENDS_IN_A_NUMBER = Pattern.compile("[0-9]$");
 
     /// For each optional column, the values that no text ends in, or that mean the same as an empty cell.
     private static final Map<String, Pattern> CLEAR_TERMS = Map.of(
@@ -130,7 +131,10 @@ final class ShiftedCells {
         suspect(
                 IntStream.rangeClosed(firstText + 1, lastNeeded)
                                 .anyMatch(column -> isText(column - 1) && readsAsSentence(cells, column))
-                        && shifts.stream().anyMatch(shift -> openings.of(cells, lastNeeded + shift) == Opening.BARE),
+                        && (ENDS_IN_A_NUMBER.matcher(cells.get(text)).find()
+                                || shifts.stream()
+                                        .mapToObj(shift -> openings.of(cells, lastNeeded + shift))
+                                        .anyMatch(opening -> opening == Opening.BARE || opening == Opening.QUOTE)),
                 () -> row.failure("its %s could be %s or, if the text %s goes on in the next cell, %s; %s"
                         .formatted(
                                 last,
