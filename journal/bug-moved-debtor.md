@@ -16,7 +16,7 @@ message and the genesis, or be on the ledger.
 ## Fix
 
 The key is the `Agent`: the three identifiers of `DbtrAgt` as the message spells them, normalised as the content is. No
-directory or roster goes into it. An agent that has a founder's name or BIC is that founder's, and one with `bank:NAME` is that bank's. Any other belongs to the one bank that
+directory or roster goes into it. An agent that has a founder's name, or a founder's BIC that no other bank has, is that founder's, and one with `bank:NAME` is that bank's. Any other belongs to the one bank that
 wins it by `Claims`: it opens an empty account whose number is a hash of the agent, and then sends each other bank's account of
 that number a transfer that cannot be covered. `unknown_payee` from all of them wins. This needs no new rule, so it works
 on every ledger at once, and old blocks replay as before. The `Settler` applies it, so it covers `/v1/pacs.008`,
@@ -93,7 +93,7 @@ In the first and the last, the release that the ledger ran before would have pai
 - An agent's first payment waits for three more certificates and some confirmed reads. It adds one account, and up to six declined
   transfers for each other bank. Each later request looks one id up for each agent. A founder's name costs nothing.
 - Every spelling is an agent, so a sender that varies an unlisted member id beside a BIC that is no founder's uses up its bank's accounts.
-- An upgrade adds up to two operations for each agent's row, one for each other bank, and two more, at each bank. A branch that is at another bank than
+- An upgrade adds up to two operations for each agent's row, one for each other bank, one for each bank that has joined, and two more, at each bank. A branch that is at another bank than
   its head office must then name its bank.
 - A lying bank [can hold back](bug-false-marks.md) an agent that is not yet claimed.
 

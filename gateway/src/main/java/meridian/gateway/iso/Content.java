@@ -57,7 +57,7 @@ final class Content {
                     .filter(each -> !each.equals(written))
                     .distinct()
                     .toList();
-            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false);
+            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false, false);
         }
 
         private Hash in(int era) {

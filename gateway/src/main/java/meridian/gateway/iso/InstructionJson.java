@@ -43,6 +43,7 @@ public final class InstructionJson {
             "other_contents",
             "version",
             "listed",
+            "uetr",
             "agent_bic",
             "agent_member_id",
             "agent_other_id");
@@ -145,6 +146,7 @@ public final class InstructionJson {
         }
         if (variants.version() > 0) json.writeNumberProperty("version", variants.version());
         if (variants.isListed()) json.writeBooleanProperty("listed", true);
+        if (variants.hasUetr()) json.writeBooleanProperty("uetr", true);
     }
 
     private static Variants variants(Fields fields) {
@@ -155,7 +157,7 @@ public final class InstructionJson {
         }
         long version = fields.has("version") ? fields.number("version") : 0;
         if (version > Versions.UNSTATED) throw new Invalid("wrong_type", "'version' is at most " + Versions.UNSTATED);
-        return new Variants(contents, (int) version, fields.flag("listed"));
+        return new Variants(contents, (int) version, fields.flag("listed"), fields.flag("uetr"));
     }
 
     private static Instruction instruction(Fields fields, Vocabulary words) {

@@ -159,14 +159,14 @@ final class MessageReader {
                 amount,
                 date,
                 Period.of(
-                        date,
-                        text(Field.CREATED),
-                        timeOn(date, Field.FROM_TIME),
-                        List.of(
-                                timeOn(date, Field.TILL_TIME),
-                                timeOn(date, Field.REJECT_TIME),
-                                text(Field.EXPIRY),
-                                text(Field.OWN_EXPIRY))),
+                                date,
+                                text(Field.CREATED),
+                                timeOn(date, Field.FROM_TIME),
+                                List.of(
+                                        timeOn(date, Field.TILL_TIME),
+                                        timeOn(date, Field.REJECT_TIME),
+                                        text(Field.EXPIRY)))
+                        .expiringAt(text(Field.OWN_EXPIRY)),
                 party(
                         Field.DEBTOR_BIC,
                         Field.DEBTOR_MEMBER,

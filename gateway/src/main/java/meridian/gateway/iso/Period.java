@@ -12,13 +12,15 @@ import meridian.protocol.operation.Operation;
 
 /// When a transaction's sender lets it settle, in milliseconds since 1970.
 ///
-/// @param isClear false if one of its times has no date or no offset from UTC, or is no time at all
-public record Period(long fromMs, long untilMs, boolean isClear) {
+/// @param unclearFromMs from when it is in doubt, since one of its times has no date or no offset from UTC, or is no
+///     time at all
+public record Period(long fromMs, long untilMs, long unclearFromMs) {
+    private static final String EARLIEST_OFFSET = "+14:00";
     private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
     private static final Pattern BEYOND_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
     private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-])");
-    private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, true);
-    private static final Period UNCLEAR = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, false);
+    private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MAX_VALUE);
+    private static final Period UNCLEAR = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MIN_VALUE);
 
     /// @param date the settlement date, or empty
     /// @param created when the message was made, or empty
@@ -30,9 +32,23 @@ public record Period(long fromMs, long untilMs, boolean isClear) {
             for (String limit : limits) {
                 if (!limit.isEmpty()) untilMs = Math.min(untilMs, Math.max(0, millis(limit)));
             }
-            if (!from.isEmpty()) return new Period(millis(from), untilMs, true);
-            if (!date.isEmpty()) return new Period(beginningOf(date, created), untilMs, true);
-            return untilMs == ANY.untilMs ? ANY : new Period(ANY.fromMs, untilMs, true);
+            if (!from.isEmpty()) return new Period(millis(from), untilMs, Long.MAX_VALUE);
+            if (!date.isEmpty()) return new Period(beginningOf(date, created), untilMs, Long.MAX_VALUE);
+            return untilMs == ANY.untilMs ? ANY : new Period(ANY.fromMs, untilMs, Long.MAX_VALUE);
+        } catch (DateTimeException | ArithmeticException _) {
+            return UNCLEAR;
+        }
+    }
+
+    /// An expiry with no offset is clear until the earliest instant that it can mean.
+    ///
+    /// @param expiry a date and time, or empty
+    Period expiringAt(String expiry) {
+        if (expiry.isEmpty()) return this;
+        try {
+            boolean hasOffset = offsetIn(expiry).isPresent();
+            long at = Math.max(0, millis(hasOffset ? expiry : expiry + EARLIEST_OFFSET));
+            return new Period(fromMs, Math.min(untilMs, at), hasOffset ? unclearFromMs : Math.min(unclearFromMs, at));
         } catch (DateTimeException | ArithmeticException _) {
             return UNCLEAR;
         }

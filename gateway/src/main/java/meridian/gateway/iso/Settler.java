@@ -81,7 +81,10 @@ public record Settler(
                         new MovedTwins(unsealed, own, rejecting::submits).guarded(gateway, ledger::timeLeft, executor))
                 .thenCompose(guarded -> new Twins(guarded.instructions(), guarded.cleared(), turn, round)
                         .settleKnowing(ledger::certifiedAtSpare))
-                .thenApply(all -> all.stream().map(register::explained).toList())
+                .thenApply(all -> all.stream()
+                        .map(register::explained)
+                        .map(unsealed::explained)
+                        .toList())
                 .exceptionallyAsync(
                         failure -> Collections.nCopies(instructions.size(), unavailable(failure)), executor);
     }

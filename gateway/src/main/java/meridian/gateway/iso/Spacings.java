@@ -111,7 +111,7 @@ final class Spacings {
     }
 
     /// They are in form NFKC already, and have no control characters.
-    private static String tidied(String identifiers) {
+    static String tidied(String identifiers) {
         if (identifiers.isEmpty()) return identifiers;
         return Stream.of(RUN.matcher(identifiers).replaceAll(" ").split("\n", -1))
                 .map(String::strip)

@@ -44,10 +44,12 @@ public record Translator(Directory directory, String currency, int decimals, lon
             else if (transaction.period().fromMs() > nowMs) obstacle = Obstacle.NOT_YET_DUE;
         }
         boolean isListed = isListed(transaction.debtor(), from) || isListed(transaction.creditor(), to);
+        Variants variants = isListed ? transaction.variants().listed() : transaction.variants();
+        boolean isMistakable = !transaction.references().uetr().isEmpty() && Ids.mayBeDerived(transaction.id());
         var instruction = new Instruction(
                 transaction.id(),
                 transaction.content(),
-                isListed ? transaction.variants().listed() : transaction.variants(),
+                isMistakable ? variants.withUetr() : variants,
                 from,
                 to,
                 amount,
@@ -65,7 +67,7 @@ public record Translator(Directory directory, String currency, int decimals, lon
         if (amount == 0) return Obstacle.INVALID_AMOUNT;
         if (transaction.debtor().account().isEmpty()) return Obstacle.NO_PAYER_ACCOUNT;
         if (transaction.creditor().account().isEmpty()) return Obstacle.NO_PAYEE_ACCOUNT;
-        return transaction.period().isClear() ? null : Obstacle.UNCLEAR_SETTLEMENT_TIME;
+        return nowMs < transaction.period().unclearFromMs() ? null : Obstacle.UNCLEAR_SETTLEMENT_TIME;
     }
 
     /// In XML the point is always the decimal point, so further zeros are no ambiguity. Nothing is rounded.

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Twins {
     private static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
     private static final Settlement NOT_SENT = Settlement.uncertified(Status.PENDING, "not_sent");
-    private static final Settlement SEARCHING = Settlement.uncertified(Status.PENDING, "searching");
+    static final Settlement SEARCHING = Settlement.uncertified(Status.PENDING, "searching");
 
     interface Round {
         CompletableFuture<List<Settlement>> settle(List<Instruction> instructions, @Nullable Turn turn);

@@ -21,6 +21,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.UnsealedFile.Paid;
@@ -40,6 +42,9 @@ public final class UnsealedTransfers {
     private static final String NAME = "unsealed";
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(10);
     private static final int MOST_WAITING = 256;
+    private static final Settlement UNREAD = Settlement.uncertified(
+            Status.PENDING,
+            "searching: the blocks of 1.0.0 are not yet read; if no archive has them a new payment needs a UETR");
 
     /// Searches and the transfers that they found, together. It covers all that `submit` has under way.
     private static final int MOST_REMEMBERED = 1 << 16;
@@ -83,9 +88,16 @@ public final class UnsealedTransfers {
 
     /// False if none of them can be this instruction's. It never waits.
     boolean mayInclude(Instruction sent) {
-        if (sent.obstacle() != null || !Ids.mayBeDerived(sent.id())) return false;
+        if (sent.obstacle() != null
+                || !Ids.mayBeDerived(sent.id())
+                || sent.variants().hasUetr()) return false;
         CompletableFuture<UnsealedFilter> present = filter;
         return !present.isDone() || present.resultNow().mayHold(sent);
+    }
+
+    /// Says so if a search cannot begin.
+    Settlement explained(Settlement settlement) {
+        return settlement.equals(Twins.SEARCHING) && !filter.isDone() ? UNREAD : settlement;
     }
 
     /// Waits until [#mayInclude] knows them all.
@@ -134,9 +146,15 @@ public final class UnsealedTransfers {
     }
 
     private List<Paid> find(String identifiers) {
+        var found = new ArrayList<Paid>();
+        // A spacing wins the tidy id even if a later twin has been paid behind it.
+        Stream.of(identifiers, Spacings.tidied(identifiers)).distinct().forEach(spacing -> find(spacing, found));
+        return List.copyOf(found);
+    }
+
+    private void find(String identifiers, List<Paid> found) {
         Places places = PLACES.get();
         places.fill(identifiers);
-        var found = new ArrayList<Paid>();
         try {
             requireNonNull(file).read(paid -> {
                 if (found.size() < MOST_FOUND && places.contains(paid.id())) found.add(paid);
@@ -145,7 +163,6 @@ public final class UnsealedTransfers {
             loadSoon();
             throw new UncheckedIOException(e);
         }
-        return List.copyOf(found);
     }
 
     private synchronized void loadSoon() {

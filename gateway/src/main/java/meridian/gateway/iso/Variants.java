@@ -10,8 +10,9 @@ import meridian.protocol.operation.Reference;
 /// @param contents its content with the element names of other [Versions], where that differs
 /// @param version 0, or its schema's if it has an element whose content in another version cannot be worked out
 /// @param isListed whether a row of the directory gave one of its accounts, so that it may have had others
-public record Variants(List<Hash> contents, int version, boolean isListed) {
-    public static final Variants NONE = new Variants(List.of(), 0, false);
+/// @param hasUetr whether an id that looks derived is a UETR, so that it has had no other
+public record Variants(List<Hash> contents, int version, boolean isListed, boolean hasUetr) {
+    public static final Variants NONE = new Variants(List.of(), 0, false, false);
 
     /// The content as it was written, and then the others.
     public List<Hash> after(Hash written) {
@@ -26,6 +27,10 @@ public record Variants(List<Hash> contents, int version, boolean isListed) {
     }
 
     Variants listed() {
-        return new Variants(contents, version, true);
+        return new Variants(contents, version, true, hasUetr);
+    }
+
+    Variants withUetr() {
+        return new Variants(contents, version, isListed, true);
     }
 }

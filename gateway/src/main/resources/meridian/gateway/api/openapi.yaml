@@ -777,6 +777,7 @@ components:
           description: Its content with the element names of other versions of the schema, one after another.
         version: { type: integer, minimum: 1, maximum: 255, description: "Its schema's version, if it has an element that another version has reshaped." }
         listed: { type: boolean, description: Whether a row of the directory gave one of its accounts. }
+        uetr: { type: boolean, description: Whether its id is a UETR. Needed only for a UUID of version 8. }
         agent_bic:
           type: string
           description: The BIC in its DbtrAgt. Give all that DbtrAgt has of these three, so that no second bank pays it. With none of them, the caller answers for that.

@@ -61,9 +61,37 @@ class MovedTwinsTest {
         Instruction withUetr = with(UUID.randomUUID(), "", 700);
         assertEquals(
                 1, guard(unsealed, Duration.ZERO, withUetr, MOVED, withUetr).cleared());
+        assertTrue(unsealed.explained(Twins.SEARCHING).answer().reason().contains("blocks of 1.0.0"));
 
         mayRead.countDown();
         assertEquals(rejected(), guard(unsealed, PATIENCE, MOVED));
+        assertEquals(Twins.SEARCHING, unsealed.explained(Twins.SEARCHING));
+    }
+
+    @Test
+    void whatWasPaidWithTidyIdentifiersIsFoundInAnotherSpacing() {
+        var paid = new Paid(Ids.derived("A 1", 2), FROM, TO, 700);
+        var unsealed = UnsealedTransfers.in(file(0), sink -> sink.add(paid));
+
+        Guarded guarded = guard(unsealed, PATIENCE, first("A  1", 700));
+        assertEquals(Obstacle.ID_REUSED, guarded.instructions().getFirst().obstacle());
+    }
+
+    @Test
+    void aUetrThatLooksDerivedNeedsNoIdentifiers() {
+        var sent = new Instruction(
+                MOVED.id(),
+                Hash.ZERO,
+                Variants.NONE.withUetr(),
+                FROM,
+                TO,
+                700,
+                Operation.NO_DEADLINE,
+                null,
+                null,
+                "",
+                null);
+        assertEquals(new Guarded(List.of(sent), 1), guard(known(), PATIENCE, sent));
     }
 
     @Test

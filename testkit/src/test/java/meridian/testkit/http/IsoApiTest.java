@@ -77,6 +77,17 @@ class IsoApiTest extends MessagesOverHttp {
         assertEquals("987.50", balance("B01-1"));
     }
 
+    @ParameterizedTest
+    @CsvSource({"2999, ACSC", "2001, RJCT DT01"})
+    void anExpiryWithNoOffsetIsHonouredWhileItCannotHavePassed(int year, String status) throws Exception {
+        String expiry = "<AddtlDtTm><XpryDtTm>" + year + "-01-01T00:00:00</XpryDtTm></AddtlDtTm><ChrgBr>";
+        String sent = transaction(randomUUID(), "B03-18", "B03-19", "1").replace("<ChrgBr>", expiry);
+
+        assertEquals(
+                List.of(status),
+                statuses(post("B03", "/v1/pacs.008", pacs008("expiry", sent)).text()));
+    }
+
     @Test
     void aChangedDirectoryNeitherRevivesARejectionNorRejectsAPayment() throws Exception {
         String early = byIban(randomUUID());
