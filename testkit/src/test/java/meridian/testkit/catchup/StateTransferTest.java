@@ -103,12 +103,15 @@ class StateTransferTest {
         var levels = new ArrayList<Level>();
         Thread simulator = Thread.currentThread();
         Logger log = Logger.getLogger(SnapshotStore.class.getName());
+        // A command that ran in this JVM may have silenced the replica's loggers.
+        log.setLevel(Level.INFO);
         log.setFilter(record -> Thread.currentThread() != simulator || levels.add(record.getLevel()));
         try {
             empty.start();
             awaitTransferred(consortium, empty);
         } finally {
             log.setFilter(null);
+            log.setLevel(null);
         }
         assertEquals(List.of(Level.INFO), levels);
     }

@@ -208,6 +208,20 @@ class OwnFloorTest {
     }
 
     @Test
+    @KnownBug("nothing was proven")
+    void soDoesOneThatRestartsInAnOutageWithNoNumberOfGatewaysInItsSettings() {
+        Operation paid = transfer();
+        long height = send(spare, paid).height();
+        consortium.runFor(ofSeconds(1));
+        consortium.voters().subList(0, 2).forEach(Host::kill);
+        writer.stateGateways(0);
+        writer.restart();
+        consortium.runFor(ofSeconds(3));
+
+        requireProven(writer.lookup(paid.id(), height, true));
+    }
+
+    @Test
     void aLateCancelDoesNotMakeASpareForgetItsEarlyAnswer() {
         Operation paid = transfer();
         long height = answerEarlyAndLoseTheCommits(spare, paid);
