@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 /// Builds certificates from the OUTCOMEs and COMMITs that members push, and releases the results that came with them.
 /// Any members will do, and one honest copy of the results, whichever statement it came with.
 final class Assembler {
-    /// A height with no certificate by now is recovered by asking.
+    /// A height that the ledger has passed, and that has no certificate by now, is recovered by asking.
     private static final long PATIENCE_NANOS = 1_000_000_000;
+
+    /// For a height above every certificate. Slow members may still be executing it, and no COMMIT is pushed twice.
+    private static final long PATIENCE_AHEAD_NANOS = 5_000_000_000L;
 
     /// For each member, so that a liar fills only its own share. An honest one never holds more than a window.
     private static final long HELD_BYTES = 2L * Limits.WINDOW_BYTES;
@@ -108,9 +111,12 @@ final class Assembler {
     }
 
     void expire() {
-        for (var open = rounds.values().iterator(); open.hasNext(); ) {
-            Round round = open.next();
-            if (loop.nanoTime() - round.openedNanos < PATIENCE_NANOS) return;
+        for (var open = rounds.entrySet().iterator(); open.hasNext(); ) {
+            var next = open.next();
+            Round round = next.getValue();
+            long ageNanos = loop.nanoTime() - round.openedNanos;
+            if (ageNanos < PATIENCE_NANOS) return;
+            if (next.getKey().height > certificates.height() && ageNanos < PATIENCE_AHEAD_NANOS) continue;
             open.remove();
             round.held.forEach(this::forget);
         }
