@@ -25,7 +25,7 @@ can be decided only with a path, which did not exist then. So a verifier takes b
 since to refuse would void every receipt from before any ceremony. But the banks know whether there was a fork, and usually where it began.
 
 **Fix.** The order that they sign names the last undisputed height, if there was a fork. Above it both verifiers take only a proof from the restart's end or later, and say to fetch it again.
-An order with no fork has the same bytes as before.
+An order that disputes nothing has the same bytes as before.
 
 - `report` adds the forks that the bank's nodes have stored. `--abandon-branch` first notes each node's newest 256 certificates, ever fewer below, its last handovers, and its gateways' certificates.
 - `plan` takes the highest of those that the kept branch shares, and stays below every known conflict. Two conflicting commits with one history root also show the place. If nothing does, all since the last restart is disputed.
@@ -51,6 +51,4 @@ A branch that no report in the plan shows. The banks then see exactly what they 
 every receipt from before any ceremony. The same holds for a third branch that left earlier than the known ones, and for the part below the lowest known conflict of a branch that only a liar reports.
 `AbandonedReceiptsTest.alsoIfNoBankThatReportedKnewOfTheFork` is expected to fail.
 
-A lost block's receipt also still passes if the plan kept an uncertified rival, and its holder is absent or states no `--highest-seen`. That has a cure: to dispute a plan's uncertified blocks whenever
-a bank gives no word. It was not taken, because most ceremonies with no fork would then refuse some true receipts, and no released verifier could read their restarts.
-`KnownVoidsTest.aVerifierThatHasTheRestartRefusesTheReceiptOfALostRivalOfItsUncertifiedBlocks` is expected to fail.
+The receipt of a lost block whose uncertified rival the plan keeps is [refused, whatever the reports say](bug-void-receipt-of-an-unheard-bank.md).

@@ -15,9 +15,13 @@ import meridian.protocol.vote.ResultCertificate;
 
 /// Where the reports' [Rivals] part from the branch that a plan keeps. Between there and the restart's end a
 /// certificate may be of either, so verifiers take it only with a path to that end.
+///
+/// The plan's uncertified blocks are always in dispute, since each may be the rival of a lost one. No report rules
+/// that out: its bank may have cancelled it, got a certificate and gone away.
 final class Dispute {
     private final long lastKept;
     private final long settled;
+    private final long certified;
     private final LongFunction<Optional<Commit>> chain;
     private final Map<Long, Optional<Commit>> read = new HashMap<>();
 
@@ -42,16 +46,21 @@ final class Dispute {
             Predicate<ResultCertificate> isValid) {
         this.chain = chain;
         lastKept = end - 1;
-        atMost = lastKept;
+        this.certified = certified;
         Handover restart = epochs.endOf(epochs.epochAfterRestarts() - 1);
         settled = restart == null ? 0 : restart.last().height();
+        List<ResultCertificate> shown = reports.stream()
+                .flatMap(Report::certificates)
+                .map(ResultCertificate::of)
+                .filter(isValid)
+                .toList();
+        atMost = Math.max(Math.max(settled, certified), highestKept(shown).orElse(0));
         Rivals rivals = reports.stream().map(Report::rivals).reduce(Rivals.NONE, Rivals::and);
         for (LedgerFork fork : rivals.forks()) {
             if (!epochs.wasRestartedSince(fork.epoch()) && fork.isValid(epochs)) add(fork);
         }
         for (Report report : reports) {
             add(report.rivals().abandoned(), isValid);
-            // Blocks that nobody has certified may be rivals of the lost ones.
             if (showsLossAbove(certified, report, isValid)) atMost = Math.min(atMost, certified);
         }
     }
@@ -66,7 +75,9 @@ final class Dispute {
     /// Whether another node may have found this. It can differ from [#undisputed] where either lacks old blocks.
     boolean allows(OptionalLong claimed) {
         long height = claimed.orElse(lastKept);
-        return height <= atMost && height >= settled && (claimed.isEmpty() || hasCause || claimed.equals(undisputed()));
+        return height <= atMost
+                && height >= settled
+                && (claimed.isEmpty() || hasCause || height >= certified || claimed.equals(undisputed()));
     }
 
     private void add(LedgerFork fork) {

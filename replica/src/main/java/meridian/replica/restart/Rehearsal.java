@@ -115,8 +115,8 @@ public final class Rehearsal {
                 node.name() + " finds that other blocks may be void than the plan names");
     }
 
-    /// Refuses unless the plan disputes the heights of each fork that its reports show, and none without cause. Call
-    /// it after [#confirm].
+    /// Refuses unless the plan disputes its uncertified heights and those of each fork that its reports show, and
+    /// none without cause. Call it after [#confirm].
     public void requireSameDispute(Plan plan, Reports reports) {
         require(
                 dispute(reports, plan.banks(), plan.last()).allows(plan.order().undisputed()),

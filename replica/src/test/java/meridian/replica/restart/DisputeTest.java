@@ -76,13 +76,25 @@ class DisputeTest extends FourBanks {
                 presenting(rival(18)),
                 presenting(rival(25)),
                 presenting().offering(List.of(), OptionalLong.of(18), NOW))) {
-            assertEquals(OptionalLong.of(17), dispute(report).undisputed());
-            assertTrue(dispute(report).allows(OptionalLong.of(17)));
-            assertFalse(dispute(report).allows(OptionalLong.of(16)));
-            assertFalse(dispute(report).allows(OptionalLong.empty()));
+            assertDisputedAbove(17, report);
         }
-        Report whole = presenting(kept(18)).offering(List.of(), OptionalLong.of(18), NOW);
-        assertEquals(OptionalLong.empty(), dispute(whole).undisputed());
+    }
+
+    @Test
+    void uncertifiedBlocksAreDisputedThoughNoReportShowsALoss() {
+        assertDisputedAbove(17, presenting());
+        assertDisputedAbove(17, presenting().offering(List.of(), OptionalLong.of(0), NOW));
+        assertDisputedAbove(18, presenting(kept(18)).offering(List.of(), OptionalLong.of(18), NOW));
+        assertEquals(OptionalLong.empty(), dispute(presenting(kept(19)), 17).undisputed());
+    }
+
+    private void assertDisputedAbove(long height, Report report) {
+        Dispute dispute = dispute(report, 17);
+        assertEquals(OptionalLong.of(height), dispute.undisputed());
+        assertTrue(dispute.allows(OptionalLong.of(height)));
+        assertFalse(dispute.allows(OptionalLong.of(16)));
+        assertFalse(dispute.allows(OptionalLong.of(height + 1)));
+        assertFalse(dispute.allows(OptionalLong.empty()));
     }
 
     private void assertUndisputed(long height, Rivals rivals) {
@@ -91,7 +103,7 @@ class DisputeTest extends FourBanks {
     }
 
     private Dispute dispute(Rivals rivals) {
-        return dispute(presenting().with(rivals));
+        return dispute(presenting().with(rivals), 19);
     }
 
     private Report presenting(Commit... results) {
@@ -102,11 +114,11 @@ class DisputeTest extends FourBanks {
                 "B0", NOW, null, List.of(), new Backing(List.of(), held, List.of(), List.of(), List.of()), List.of());
     }
 
-    private Dispute dispute(Report report) {
+    private Dispute dispute(Report report, long certified) {
         return new Dispute(
                 List.of(signed(0, report).report()),
                 epochs,
-                17,
+                certified,
                 20,
                 height -> Optional.of(kept(height)).filter(_ -> height >= 3),
                 held -> held.certificate().isValid(epochs.domain(), epochs.current()));

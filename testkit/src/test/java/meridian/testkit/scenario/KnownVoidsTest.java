@@ -3,10 +3,12 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Await;
 import meridian.protocol.message.ConsensusMessage;
@@ -23,8 +25,10 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// The known issue of certificates that a restart ceremony voids, once the banks agree. No design has a cure.
+/// Certificates that a restart ceremony voids, once the banks agree. No design has a cure for the known bugs.
 class KnownVoidsTest {
     private final Consortium consortium = start();
     private final SimAccount alice = consortium.accountHolding(100);
@@ -59,16 +63,17 @@ class KnownVoidsTest {
 
         Consortium restarted = start();
         restarted.runFor(ofSeconds(1));
-        Verifier told = verifierAfterACeremony(restarted);
+        Verifier told = verifierAfterACeremony(restarted, OptionalLong.empty());
         assertThrows(MalformedException.class, () -> receipt.verify(told));
 
         assertThrows(MalformedException.class, () -> receipt.verify(newVerifier()), "a voided receipt is accepted");
     }
 
-    /// In the second run the leader's proposals reach nobody, and the plan keeps them. No bank states its books.
-    @Test
-    @KnownBug("a voided receipt is accepted")
-    void aVerifierThatHasTheRestartRefusesTheReceiptOfALostRivalOfItsUncertifiedBlocks() {
+    /// In the second run the leader's proposals reach nobody, and the plan keeps them. No bank states its books, or
+    /// each did so before it had any.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVerifierThatHasTheRestartRefusesTheReceiptOfALostRivalOfItsUncertifiedBlocks(boolean stated) {
         consortium.runFor(ofSeconds(1));
         Receipt receipt = payWithReceipt();
 
@@ -79,10 +84,14 @@ class KnownVoidsTest {
         restarted.startTraffic(200);
         restarted.runFor(ofSeconds(1));
         isCut.set(false);
-        Verifier told = verifierAfterACeremony(restarted);
+        Verifier told = verifierAfterACeremony(restarted, stated ? OptionalLong.of(0) : OptionalLong.empty());
         assertTrue(told.epochs().restarts().getFirst().rosterHeight() < receipt.height());
 
         assertThrows(MalformedException.class, () -> receipt.verify(told), "a voided receipt is accepted");
+        Receipt kept =
+                restarted.bank(0).awaitRead(gateway -> gateway.core().receiptAt(receipt.height(), 0, ofSeconds(5)));
+        assertNotEquals(receipt.operation(), kept.operation());
+        kept.verify(told);
     }
 
     private Receipt payWithReceipt() {
@@ -93,9 +102,11 @@ class KnownVoidsTest {
                 .receipt());
     }
 
-    private Verifier verifierAfterACeremony(Consortium restarted) {
+    private Verifier verifierAfterACeremony(Consortium restarted, OptionalLong highestSeen) {
         restarted.hosts().forEach(Host::kill);
-        assertTrue(new Ceremony(restarted, restarted.newDice()).hold());
+        assertTrue(new Ceremony(restarted, restarted.newDice())
+                .reporting(report -> report.offering(report.offers(), highestSeen, report.timeMillis()))
+                .hold());
         restarted.awaitService();
         var epochs = restarted.bank(0).awaitRead(gateway -> gateway.core().epochs(ofSeconds(1)));
         Verifier told = newVerifier();
