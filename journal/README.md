@@ -118,6 +118,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [audit-changes-backup](bug-audit-changes-backup.md): `audit` wrote to the backup that it read.
 - [audit-checkpoint](bug-audit-checkpoint.md): `audit --resume` saved a state that it could not load, and called uncertified heights sound.
 - [audit-passes-damaged-tail](bug-audit-passes-damaged-tail.md): `audit` called a log sound whose newest file was damaged.
+- [background-reads-counted-as-callers](bug-background-reads-counted-as-callers.md): A gateway's own reads counted as a caller's.
 - [backlog-limit-keeps-itself](bug-backlog-limit-keeps-itself.md): A gateway's backlog limit kept itself in force.
 - [backup-asks-only-the-writer](bug-backup-asks-only-the-writer.md): `gateway backup` failed while the listed writer was down.
 - [bad-sector-in-index](bug-bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
@@ -136,6 +137,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [cancel-succeeds-with-gateways-held](bug-cancel-succeeds-with-gateways-held.md): `restart cancel` exited with 0 and left the gateways stopped.
 - [cancelled-spacing](bug-cancelled-spacing.md): A cancelled pacs.008 was paid once its spaces were tidied.
 - [cancelled-twins-after-move](bug-cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
+- [case-number-read-as-a-row](bug-case-number-read-as-a-row.md): A note of two lines was refused as joined rows.
 - [ceremony-after-an-interrupted-change](bug-ceremony-after-an-interrupted-change.md): An interrupted move or change of identity key could not be finished while the ledger stood.
 - [ceremony-below-a-move](bug-ceremony-below-a-move.md): A ceremony from before a node's move seated it at an address where it no longer listened.
 - [ceremony-below-a-node-key](bug-ceremony-below-a-node-key.md): A ceremony from before a node's new identity key seated a node that could not connect.
@@ -151,12 +153,14 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [commands-not-repeatable](bug-commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
 - [commands-outlast-timeout](bug-commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
 - [commands-stay-at-a-cut-off-gateway](bug-commands-stay-at-a-cut-off-gateway.md): `submit` and `account` stayed at a cut-off gateway while the spare was well.
+- [commits-far-apart](bug-commits-far-apart.md): Gateways forgot a block's first COMMITs before the last one came.
 - [conflict-on-an-open-operation](bug-conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
 - [content-not-compared](bug-content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
 - [copied-note-takes-a-later-directory](bug-copied-note-takes-a-later-directory.md): A spare adds a later directory to its copy of `upgraded`.
 - [costly-calls-off-their-threads](bug-costly-calls-off-their-threads.md): A bank's costly calls ran on the socket threads, and on every core.
 - [cut-account](bug-cut-account.md): A CSV that was cut inside its last account paid another one.
 - [cut-fetch-called-damage](bug-cut-fetch-called-damage.md): A power loss during a state transfer was reported as damage.
+- [cut-off-misjudged](bug-cut-off-misjudged.md): `rotate-node-key` and `move` misjudged whether the node was cut off.
 - [cut-terms](bug-cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
 - [damaged-last-vote](bug-damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
 - [day-close-without-a-vote](bug-day-close-without-a-vote.md): `day close` succeeded though no vote was cast.
@@ -175,8 +179,11 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [early-certificate-not-synced](bug-early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
 - [eased-fault-tests](bug-eased-fault-tests.md): Fault tests that had been eased.
 - [empty-write-loses-label](bug-empty-write-loses-label.md): A write with no valid operation lost its label.
+- [endless-search](bug-endless-search.md): `searching` did not say that it might never end.
+- [epochs-above-their-height](bug-epochs-above-their-height.md): `/v1/epochs` named a height below its last handover.
 - [epochs-strand-a-member](bug-epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
 - [every-call-marks-again](bug-every-call-marks-again.md): Each pacs.008 during the marking did all of it again.
+- [expiry-with-no-offset](bug-expiry-with-no-offset.md): An expiry years ahead was rejected for having no offset.
 - [export-hangs](bug-export-hangs.md): `export` waited for ever on a node that froze in the middle of it.
 - [export-over-gaps](bug-export-over-gaps.md): `export transfers` passed over missing blocks.
 - [failed-spare-stays](bug-failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
@@ -290,6 +297,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [rerun-leaves-node-down](bug-rerun-leaves-node-down.md): A second run of `rotate-node-key` or `move` left the node stopped.
 - [resends-fill-heap](bug-resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
 - [reserved-id-speaks-for-the-bank](bug-reserved-id-speaks-for-the-bank.md): A caller can use the id of a claim's victory.
+- [respaced-twin-of-first-release](bug-respaced-twin-of-first-release.md): A later twin of 1.0.0 was paid again with one more space.
 - [respaced-twin](bug-respaced-twin.md): A twin was paid again if its identifier alone gained a space.
 - [restarts-file-missing-or-old](bug-restarts-file-missing-or-old.md): `verify` accepted a voided receipt again at a bank that had finished.
 - [resting-node-in-restart](bug-resting-node-in-restart.md): A restart could not seat a resting node.
@@ -314,6 +322,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [share-in-standstill](bug-share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
 - [share-of-a-starved-thread](bug-share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
 - [shared-bic-pays-again](bug-shared-bic-pays-again.md): A founder paid again what another bank with its BIC had paid.
+- [shift-before-a-quoted-amount](bug-shift-before-a-quoted-amount.md): A shifted row was paid if its true amount was quoted or spaced.
 - [shifted-row](bug-shifted-row.md): A comma in a note moved another number into the amount's column.
 - [signer-behind-the-next-ballot](bug-signer-behind-the-next-ballot.md): A bank that had accepted one ballot could not sign a later one with more blocks.
 - [signer-helps-with-another-data-folder](bug-signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
@@ -344,6 +353,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [suspended-bank-stolen-key](bug-suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
 - [suspended-gateway-cannot-read-ids](bug-suspended-gateway-cannot-read-ids.md): A bank that was suspended at its upgrade did not answer for what it had paid.
 - [tax-year-rejected-in-another-version](bug-tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
+- [test-depends-on-a-logger](bug-test-depends-on-a-logger.md): A test failed after a command had run in its JVM.
 - [three-keys-create-money](bug-three-keys-create-money.md): Payment keys could create money on a ledger of release 1.0.0.
 - [time-ahead-drops-roster-file](bug-time-ahead-drops-roster-file.md): A returning node threw its `roster.json` away while ledger time was ahead.
 - [time-ahead](bug-time-ahead.md): Ledger time that was ahead locked out acts, swaps and the ceremony.
@@ -356,6 +366,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [two-banks-one-bic](bug-two-banks-one-bic.md): The ledger admitted two banks with one BIC.
 - [two-branches-no-view](bug-two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
 - [two-kinds-of-slow-member](bug-two-kinds-of-slow-member.md): Two members that were slow in different ways started a storm of view changes.
+- [uetr-of-version-8](bug-uetr-of-version-8.md): A UETR of version 8 was never paid.
 - [uetr-takes-the-registers-ids](bug-uetr-takes-the-registers-ids.md): A customer's UETR could take an id of the register of agents.
 - [unbounded-store-answers](bug-unbounded-store-answers.md): An object store's answer could end a node or a gateway.
 - [unchallenged-pledge](bug-unchallenged-pledge.md): Nothing challenged an archive's pledge.
@@ -373,6 +384,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [upgraded-former-bank-has-no-word](bug-upgraded-former-bank-has-no-word.md): No bank answered for an agent that moved before its first payment since the upgrade.
 - [verify-beside-a-restart](bug-verify-beside-a-restart.md): `verify` accepted a voided receipt in the folder of a bank that had voided it.
 - [verify-message](bug-verify-message.md): `verify-message` passed a payment to another account.
+- [void-receipt-of-an-unheard-bank](bug-void-receipt-of-an-unheard-bank.md): A voided receipt verified if its holder gave no word.
 - [voided-answers](bug-voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
 - [waiver-drops-true-marks](bug-waiver-drops-true-marks.md): Disregarding one false mark had another agent's pacs.008 paid twice.
 - [waiver-not-logged](bug-waiver-not-logged.md): The id of a waiver could be missing from the log.
