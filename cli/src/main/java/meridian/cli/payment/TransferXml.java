@@ -59,7 +59,11 @@ final class TransferXml implements PaymentFile {
     /// Leaves room below the most that a gateway takes.
     private static final int FULL_BODY_BYTES = 7 << 20;
 
-    private record Alike(int firstTwin, int bank, long amount) {}
+    private record Alike(int firstTwin, int bank, long amount) {
+        Alike ofAnyAmount() {
+            return new Alike(firstTwin, bank, -1);
+        }
+    }
 
     private final List<Unhandled> unhandled;
     private final List<Payment> payments;
@@ -92,8 +96,10 @@ final class TransferXml implements PaymentFile {
             Instruction read = payments.get(row).instruction();
             if (read.id().equals(read.firstTwin())) latest.put(read.id(), row);
             firstTwins[row] = latest.getOrDefault(read.firstTwin(), row);
-            if (genesis.rulesVersion() == 1 && firstTwins[row] != row && read.from() != null && read.to() != null)
-                laterTwins.computeIfAbsent(alikeOf(row), _ -> new ArrayList<>()).add(row);
+            if (genesis.rulesVersion() != 1 || firstTwins[row] == row || read.from() == null || read.to() == null)
+                continue;
+            for (Alike alike : List.of(alikeOf(row), alikeOf(row).ofAnyAmount()))
+                laterTwins.computeIfAbsent(alike, _ -> new ArrayList<>()).add(row);
         }
     }
 
@@ -107,16 +113,20 @@ final class TransferXml implements PaymentFile {
                 .toArray();
     }
 
-    /// A gateway rejects a twin whose like 1.0.0 has paid, unless it sees that one in its place too.
-    private Stream<Instruction> alikeApartFrom(int[] sent, int bank) {
-        return Arrays.stream(sent)
+    /// A gateway rejects twins unless it sees those that 1.0.0 has paid in their places. Their equals matter most.
+    private List<Instruction> twinsApartFrom(int[] sent, int bank) {
+        List<Alike> equals = Arrays.stream(sent)
                 .mapToObj(this::alikeOf)
                 .filter(alike -> alike.bank() == bank)
+                .toList();
+        return Stream.concat(equals.stream(), equals.stream().map(Alike::ofAnyAmount))
                 .distinct()
                 .flatMap(alike -> laterTwins.getOrDefault(alike, List.of()).stream())
                 .filter(row -> Arrays.binarySearch(sent, row) < 0)
-                .limit(Math.max(0, Orders.MAX_ELEMENTS - sent.length))
-                .map(row -> payments.get(row).instruction().sentApart());
+                .distinct()
+                .limit(Orders.MAX_ELEMENTS)
+                .map(row -> payments.get(row).instruction())
+                .toList();
     }
 
     private Alike alikeOf(int row) {
@@ -280,7 +290,7 @@ final class TransferXml implements PaymentFile {
         int[] sent = withFirstTwins(rows);
         var extras = new ArrayList<Extras>(sent.length);
         List<Answer> answers = gateway.send(
-                body(sent, instructions, alikeApartFrom(sent, bank).toList()),
+                body(sent, instructions, twinsApartFrom(sent, bank)),
                 turn,
                 wait,
                 outcomes -> InstructionJson.readExtras(outcomes, extras::add));
@@ -297,10 +307,11 @@ final class TransferXml implements PaymentFile {
             json.writeStartArray();
             for (int row : rows)
                 InstructionJson.write(json, instructions.apply(row), spellings::format, spellings.decimals());
-            for (Instruction more : ifThereIsRoom) {
-                if (bytes.size() > FULL_BODY_BYTES) break;
-                InstructionJson.write(json, more, spellings::format, spellings.decimals());
-                count++;
+            for (var more = ifThereIsRoom.iterator(); more.hasNext(); ) {
+                boolean isFull = ++count >= Orders.MAX_ELEMENTS || bytes.size() > FULL_BODY_BYTES;
+                Instruction shown = more.next().sentApart(isFull && more.hasNext());
+                InstructionJson.write(json, shown, spellings::format, spellings.decimals());
+                if (isFull) break;
             }
             json.writeEndArray();
         }

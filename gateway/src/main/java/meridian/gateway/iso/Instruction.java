@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
@@ -69,8 +70,15 @@ public record Instruction(
     }
 
     /// What shows this twin in its place, in a request that does not settle it.
-    public Instruction sentApart() {
-        return new Instruction(id, content, from, to, amount, deadlineMs, Obstacle.SENT_APART, null, "");
+    ///
+    /// @param leavesOutMore whether it is the last for which the request has room
+    public Instruction sentApart(boolean leavesOutMore) {
+        Obstacle why = leavesOutMore ? Obstacle.MORE_SENT_APART : Obstacle.SENT_APART;
+        return new Instruction(id, content, from, to, amount, deadlineMs, why, null, "");
+    }
+
+    static boolean leaveOutTwins(List<Instruction> request) {
+        return request.stream().anyMatch(each -> each.obstacle == Obstacle.MORE_SENT_APART);
     }
 
     /// For the bank that answers for it.

@@ -97,7 +97,7 @@ final class MovedTwins {
         return new Guarded(instructions, instructions.size());
     }
 
-    /// False if time ran out.
+    /// False if time ran out, or the request shows too few of the twins to tell.
     private boolean clear(UUID first, List<Integer> positions, Supplier<Duration> timeLeft) {
         if (!isAny(positions, unsealed::mayInclude)) return true;
         if (!unsealed.areKnownWithin(timeLeft.get())) return false;
@@ -111,8 +111,9 @@ final class MovedTwins {
         List<Paid> found = unsealed.under(identifiers, timeLeft.get());
         if (found == null) return false;
         Predicate<Instruction> hasMoved = repeatsOneOutOfPlace(found);
-        if (isAny(positions, hasMoved))
-            stop(positions, hasMoved.or(each -> each.id().equals(first)), Obstacle.ID_REUSED);
+        if (!isAny(positions, hasMoved)) return true;
+        if (Instruction.leaveOutTwins(instructions)) return false;
+        stop(positions, hasMoved.or(each -> each.id().equals(first)), Obstacle.ID_REUSED);
         return true;
     }
 

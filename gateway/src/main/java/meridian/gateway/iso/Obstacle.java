@@ -24,6 +24,8 @@ public enum Obstacle {
     IDENTIFIERS_MISSING(0, "", false),
     /// Another request settles it. Here it only shows that it is not one of the [MovedTwins].
     SENT_APART(0, "", false),
+    /// The same, and the request has no room for all such. So a twin that it lacks need not have moved.
+    MORE_SENT_APART(0, "", false),
     /// Its identifiers were first sent in another of their [Spacings].
     SPACED_OTHERWISE(0, "", false),
     /// It is another bank's, so this one only says whether it has paid it.

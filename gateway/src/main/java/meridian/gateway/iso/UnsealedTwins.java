@@ -52,12 +52,16 @@ final class UnsealedTwins {
             if (!next.identifiers().isEmpty() && takesId.test(next)) idsByPosition.put(i, idsFrom(next));
         }
         List<UUID> all = idsByPosition.values().stream().flatMap(List::stream).toList();
+        // One for which the request had no room is left to the search for [MovedTwins].
+        Predicate<UUID> isJudged = Instruction.leaveOutTwins(instructions) ? byId::containsKey : _ -> true;
         return ledger.usedAmong(all, LedgerCalls.ANY_HEIGHT).thenCompose(used -> {
             var guarded = new ArrayList<>(instructions);
             CompletableFuture<Void> done = CompletableFuture.allOf();
             for (var each : idsByPosition.entrySet()) {
-                List<UUID> later =
-                        each.getValue().stream().filter(used::contains).toList();
+                List<UUID> later = each.getValue().stream()
+                        .filter(used::contains)
+                        .filter(isJudged)
+                        .toList();
                 if (later.isEmpty() || used.contains(each.getValue().getFirst())) continue;
                 int first = each.getKey();
                 done = done.thenCompose(_ -> isAnyMoved(later)).thenAccept(isMoved -> {

@@ -763,7 +763,7 @@ components:
         deadline_ms: { type: integer, format: int64 }
         obstacle:
           type: string
-          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has paid the transaction. With sent_apart it is not settled, and only shows that a twin which release 1.0.0 may have paid is still in its place. Add the twins of the same amount in this way if you send only part of a message, or the part may be rejected.
+          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has paid the transaction. With sent_apart it is not settled, and only shows that a twin which release 1.0.0 may have paid is still in its place. Add the other twins in this way if you send only part of a message, or the part may be rejected. If they do not all fit, begin with those of the same amounts and give the last more_sent_apart. What is then in doubt stays pending.
         first_twin:
           type: string
           format: uuid
