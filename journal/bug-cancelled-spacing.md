@@ -11,3 +11,5 @@
 **Test.** `OneSpacingTest`.
 
 **Cost.** A waiting transaction with surplus spaces adds its cancel early, and must come again in the same spacing.
+
+**Open.** While the winning spacing of a message waits, its id is unused, so a copy that gives the cancelled one that spacing pays it. A later test found this, too late for a cure. `norIsWhatWasCancelledBesideATidyOneThatWaits` is expected to fail.

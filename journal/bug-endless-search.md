@@ -11,3 +11,5 @@
 **Test.** `MovedTwinsTest.untilTheLedgerIsReadOnlyWhatComesBeforeADerivedIdIsCleared`.
 
 **Cost.** None.
+
+**Open.** The wait. `KnownUnreadBlocksTest` is expected to fail.

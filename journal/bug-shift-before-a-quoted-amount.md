@@ -8,6 +8,6 @@
 
 **Fix.** It counts before a quoted amount too, and before any if the text ends in a digit. `Rent, 75.50, 0.25` is still read.
 
-**Test.** `TransferCsvTest.theEndOfANoteIsNotTakenForATerm`.
+**Test.** `TransferCsvTest.theEndOfANoteIsNotTakenForATerm`. Its rows that begin with `#` had never run, since JUnit took them for comments. They are quoted now.
 
 **Cost.** A right row such as `Flat 12, 75.50, 0.25` needs its text quoted, unless every separator has a space after it.

@@ -111,7 +111,7 @@ class TransferCsvTest {
         id,from,to,#note,amount,deadline_ms | ID,A,B,Rent,75.50,1799340000000        | false | false
         id,from,to,#note,currency,amount,#a | ID,A,B,Rent,EUR,75.50,0.25             | false | false
         id,#payer,from,#payee,to,amount,#a,#b | ID,Ann,A,Bob,B,75.50,0.25,3.00       | false | false
-        #note,id,from,to,amount,#fee        | Rent,ID,A,B,75.50,0.25                 | false | false
+        '#note,id,from,to,amount,#fee'      | Rent,ID,A,B,75.50,0.25                 | false | false
         """)
     void aRowThatASeparatorInItsTextMayHaveShiftedIsRefusedIfOthersLeaveCellsOut(
             String header, String row, boolean isRefused, boolean isRefusedDespiteATotal) {
@@ -141,18 +141,18 @@ class TransferCsvTest {
         amount,#note,reference         | 5.00,Lunch, cafe                     | always
         amount,#note,linked            | 5.00,Flat 12, 1                      | always
         amount,#note,currency          | 5.00,Acme, Ltd                       | always
-        #note,amount,#checked          | Invoices 12, 13,75.50                | always
-        #note,amount,#fee              | Invoices 12, 13,"1,275.50"           | always
-        #note,amount,#fee              | Invoices 12, 13, 1275.50             | always
-        #note,amount,#a,#b             | Invoices 12, 13, 14,75.50            | always
-        #note,amount,deadline_ms       | Paid 12.50,13.75,7550                | always
+        '#note,amount,#checked'        | Invoices 12, 13,75.50                | always
+        '#note,amount,#fee'            | Invoices 12, 13,"1,275.50"           | always
+        '#note,amount,#fee'            | Invoices 12, 13, 1275.50             | always
+        '#note,amount,#a,#b'           | Invoices 12, 13, 14,75.50            | always
+        '#note,amount,deadline_ms'     | Paid 12.50,13.75,7550                | always
         amount,#note,reference         | 5.00,Invoices 12,13                  | short
         amount,#note,linked            | 5.00,Flat 12,1                       | short
         amount,#note,deadline_ms       | 5.00,Rent,1799340000000              | never
         amount,#note,deadline_ms       | 5.00,Rent, 1 799 340 000 000         | never
         amount,#note,deadline_ms       | 5.00,"Invoices 12,13",14             | never
         amount,#note,reference         | 5.00,"Rent", 13                      | never
-        #note,amount,#fee              | "Rent", 75.50,0.25                   | never
+        '#note,amount,#fee'            | "Rent", 75.50,0.25                   | never
         amount,#note,deadline_ms       | 5.00,,13                             | never
         amount,#note,deadline_ms       | 5.00,Rent,                           | never
         amount,#note,reference         | 5.00,Rent,00112233445566778899aabb   | never
@@ -161,7 +161,7 @@ class TransferCsvTest {
         amount,#note,currency          | 5.00,Rent,Eur                        | never
         amount,reference,linked        | 5.00,beef,1                          | never
         amount,#note,currency,linked   | 5.00,Rent,EUR,1                      | never
-        #note,amount,reference         | Rent,5.00,beef                       | never
+        '#note,amount,reference'       | Rent,5.00,beef                       | never
         """)
     void theEndOfANoteIsNotTakenForATerm(String columns, String cells, String refused) throws IOException {
         String whole = "id,from,to," + columns + "\nID,A,B," + cells + "\n";

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.ByteArrayInputStream;
 import java.util.List;
 import meridian.gateway.iso.Pacs008;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +68,17 @@ class OneSpacingTest extends MessagesOverHttp {
 
         assertEquals(List.of(CANCELLED), send(sent));
         assertEquals(List.of(HELD_BACK), send(sent.replace("A  1", "A 1")));
+    }
+
+    @Test
+    @KnownBug("paid after its rejection")
+    void norIsWhatWasCancelledBesideATidyOneThatWaits() throws Exception {
+        String sent = pacs008("beside", withNoUetr("B02-11", "A  1"), notYetDue("A 1"));
+        cancelFirstOf(sent);
+        assertEquals(List.of(CANCELLED, WAITING), send(sent));
+
+        send(sent.replace("A  1", "A 1"));
+        assertEquals("1000.00", balance("B02-11"), "paid after its rejection");
     }
 
     private static String notYetDue(String endToEnd) {

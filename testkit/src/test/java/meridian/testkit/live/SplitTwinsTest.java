@@ -2,10 +2,12 @@ package meridian.testkit.live;
 
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static meridian.testkit.live.UnsealedTransfersTest.twin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +38,18 @@ class SplitTwinsTest extends LiveMessages {
         submitApart("two requests", 10, List.of(equal), Collections.nCopies(11_999, equal));
 
         assertEquals("16000.00", cluster.balance("B01-7"), "it stays pending");
+    }
+
+    @Test
+    @KnownBug("it is rejected")
+    void anUnpaidEqualIsNotRejectedOnceThePaidOnesPayeeHasMoved() throws Exception {
+        list("account,moved,B02-9\naccount,other,B02-8");
+        var twins = new ArrayList<>(Collections.nCopies(38, twin("B01-9", "0.01")));
+        twins.addFirst(twin("B01-8", "7").replace("B02-3", "other"));
+        twins.add(twin("B01-6", "7").replace("B02-3", "moved"));
+
+        String report = reportOn(pacs008("listed", twins.toArray(String[]::new)));
+        assertNotEquals("RJCT AM05", statuses(report).getFirst(), "it is rejected");
     }
 
     private void submitApart(String messageId, int seconds, List<String> early, List<String> late) throws Exception {
