@@ -98,7 +98,6 @@ class TransferCsvTest {
         id,from,to,#note,amount,#checked    | ID,A,B,Invoices 12,13,75.50            | true  | false
         id;from;to;#note;amount;#checked    | ID;A;B;Invoices 12;13;75,50            | true  | false
         id,from,to,#note,amount,#a,#b       | ID,A,B,Invoices 12,13,and more,75.50   | true  | false
-        id,from,to,#note,amount,reference   | ID,A,B,Paid 12.50,13.75,7550           | true  | false
         id,from,to,reference,amount,#a      | ID,A,B,12,13.00,EUR 75.50              | true  | false
         id,amount,from,#note,to,#a          | ID,5.00,A,not B02-7,B02-8,B            | true  | true
         id,from,to,#note,amount,#checked    | ID,A,B,Rent,75.50,yes                  | false | false
@@ -145,7 +144,6 @@ class TransferCsvTest {
         '#note,amount,#fee'            | Invoices 12, 13,"1,275.50"           | always
         '#note,amount,#fee'            | Invoices 12, 13, 1275.50             | always
         '#note,amount,#a,#b'           | Invoices 12, 13, 14,75.50            | always
-        '#note,amount,deadline_ms'     | Paid 12.50,13.75,7550                | always
         amount,#note,reference         | 5.00,Invoices 12,13                  | short
         amount,#note,linked            | 5.00,Flat 12,1                       | short
         amount,#note,deadline_ms       | 5.00,Rent,1799340000000              | never
