@@ -12,4 +12,4 @@
 
 **Cost.** A right row such as `Flat 12, 75.50, 0.25` needs its text quoted, unless every separator has a space after it.
 
-**Open.** One of those rows fails, and was taken out: under `#note,amount,deadline_ms`, `Paid 12.50,13.75,7550` is not refused. It is read with a deadline in 1970, so it can only be declined.
+**Open.** One of those rows fails, and is now `KnownShiftsTest`: under `#note,amount,deadline_ms`, `Paid 12.50,13.75,7550` is not refused. It is read with a deadline in 1970, so it can only be declined.

@@ -98,6 +98,7 @@ class TransferCsvTest {
         id,from,to,#note,amount,#checked    | ID,A,B,Invoices 12,13,75.50            | true  | false
         id;from;to;#note;amount;#checked    | ID;A;B;Invoices 12;13;75,50            | true  | false
         id,from,to,#note,amount,#a,#b       | ID,A,B,Invoices 12,13,and more,75.50   | true  | false
+        id,from,to,#note,amount,reference   | ID,A,B,Paid 12.50,13.75,7550           | true  | false
         id,from,to,reference,amount,#a      | ID,A,B,12,13.00,EUR 75.50              | true  | false
         id,amount,from,#note,to,#a          | ID,5.00,A,not B02-7,B02-8,B            | true  | true
         id,from,to,#note,amount,#checked    | ID,A,B,Rent,75.50,yes                  | false | false
