@@ -7,8 +7,8 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/// Marks a test that shows one of the README's known issues. The test asserts the promise, runs, and must fail. Once it
-/// passes, or fails for another reason, it fails the build.
+/// Marks a test that shows one of the README's known issues. Its last assertion states the promise, inside
+/// [ExpectedFailure#promise], and must fail. The build fails once that passes, or if anything else in the test fails.
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @Tag("known-bug")

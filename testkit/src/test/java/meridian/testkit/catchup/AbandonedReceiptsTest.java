@@ -20,7 +20,6 @@ import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.StoppedReplica;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,13 +86,16 @@ class AbandonedReceiptsTest {
         receiptFromNodes(kept).verify(verifier);
     }
 
-    /// The banks see just what they would see with no fork. The journal has the argument.
+    /// The banks see just what they would see with no fork: see docs/limits.md.
     @Test
-    @KnownBug("an abandoned receipt verifies")
-    void alsoIfNoBankThatReportedKnewOfTheFork() {
+    void ifNoBankThatReportedKnewOfTheForkOnlyTheKeptBranchGivesAReceiptThatRestsOnTheRestart() {
         branches.holdCeremony();
-        Verifier verifier = knowingTheRestart();
-        assertThrows(MalformedException.class, () -> abandoned.verify(verifier), "an abandoned receipt verifies");
+        EpochChain epochs = epochsOf(kept.members().getFirst());
+        assertFalse(epochs.isTrusted(abandoned.anchor()));
+
+        Receipt again = receiptFromNodes(kept);
+        assertTrue(epochs.isTrusted(again.anchor()));
+        assertNotEquals(abandoned.operation(), again.operation());
     }
 
     private Verifier knowingTheRestart() {

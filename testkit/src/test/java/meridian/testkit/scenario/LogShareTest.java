@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -105,7 +106,7 @@ class LogShareTest {
 
         offer(batches(30));
 
-        Plots.assertServes(consortium);
+        promise(() -> Plots.assertServes(consortium));
     }
 
     @Test

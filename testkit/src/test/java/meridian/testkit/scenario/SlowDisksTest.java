@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -190,7 +191,7 @@ class SlowDisksTest {
         long height = consortium.height();
         consortium.runFor(ofSeconds(20));
 
-        assertTrue(consortium.view() - view <= 2, consortium.view() - view + " views have ended");
+        promise(() -> assertTrue(consortium.view() - view <= 2, consortium.view() - view + " views have ended"));
         assertTrue(consortium.height() > height);
     }
 

@@ -2,6 +2,7 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -126,8 +127,10 @@ class StaleKeyRequestTest {
         member.start();
 
         consortium.runFor(ofSeconds(3));
-        assertTrue(member.holdsKeyInForce(), "it lost its key");
-        consortium.within(Plots.PROMISED).awaitService();
+        promise(() -> {
+            assertTrue(member.holdsKeyInForce(), "it lost its key");
+            consortium.within(Plots.PROMISED).awaitService();
+        });
     }
 
     private SimNode missItsVolumeOnce(Consortium consortium, int awayMillis) {

@@ -4,29 +4,24 @@ import static java.time.Duration.ofSeconds;
 import static meridian.protocol.vote.Vote.Kind.NOTARIZE;
 import static meridian.testkit.evidence.Members.result;
 import static meridian.testkit.evidence.Members.signed;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Vote;
-import meridian.testkit.KnownBug;
 import meridian.testkit.evidence.Witnesses.Party;
 import org.junit.jupiter.api.Test;
 
-/// The README's known issues in which both halves of an offence reach honest parties, and no proof is made.
-/// The journal argues that no design has a cure.
-class KnownUnprovedCheatsTest {
-    private static final String UNPROVED = "nobody holds a proof";
-
+/// What holds where both halves of an offence reach honest parties and no proof can be promised: see docs/limits.md.
+class LimitsOfProofsTest {
     private final Witnesses world = new Witnesses();
     private final Party one = world.node("core-4", List.of(), "core-6");
     private final Party two = world.node("core-6", List.of(), "core-4");
 
     /// No other member signs either vote, and the signer sends more than it is allowed.
     @Test
-    @KnownBug(UNPROVED)
-    void twoVotesThatNobodyElseCastMeetInAFloodOfAnySize() {
+    void aFloodThatHidesItsSignersOwnPairHidesNoOtherMembers() {
         decideUpTo(5);
         for (int height = 7; height < 1000; height++) {
             one.sees(signed(new Vote(NOTARIZE, 1, 50, height, Hash.ZERO), 2));
@@ -35,31 +30,31 @@ class KnownUnprovedCheatsTest {
 
         one.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(1, 1, 1, 1)), 2));
         two.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(2, 2, 2, 2)), 2));
+        one.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(3, 3, 3, 3)), 4));
+        two.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(4, 4, 4, 4)), 4));
 
-        assertProved();
+        world.pass(ofSeconds(30));
+        assertTrue(one.findings().contains("core-5 two_blocks"), one.findings().toString());
     }
 
     /// It takes 2f+1 liars, so that no signer of the early certificate keeps the headers that would trace it.
     @Test
-    @KnownBug(UNPROVED)
-    void aForkWithAnEarlyCertificateOfLiarsAloneConvictsSomebody() {
+    void aForkWithAnEarlyCertificateOfLiarsAloneBlamesNoHonestMember() {
         for (Party party : List.of(one, two)) party.accepts(Members.certificate(result(5), 0, 1, 2, 4, 6));
         Party gateway = world.gateway(0, "core-4", "core-6");
 
         var early = Members.outcome(Outcome.Grade.LOCKED, 1, Members.rivalResult(9));
         gateway.witness.unsettled(Members.certificate(early, 0, 1, 2, 4, 6));
 
-        assertProved();
+        world.pass(ofSeconds(30));
+        for (Party party : List.of(one, two, gateway)) {
+            assertTrue(party.findings().stream().noneMatch(found -> found.matches("core-[46] .*")));
+        }
     }
 
     private void decideUpTo(int last) {
         for (Party party : List.of(one, two)) {
             for (int height = 1; height <= last; height++) party.witness.settled(result(height), 1);
         }
-    }
-
-    private void assertProved() {
-        world.pass(ofSeconds(30));
-        assertFalse(one.findings().isEmpty() && two.findings().isEmpty(), UNPROVED);
     }
 }

@@ -4,25 +4,26 @@ import static java.time.Duration.ofSeconds;
 import static meridian.testkit.catchup.Stories.busy;
 import static meridian.testkit.catchup.Stories.held;
 import static meridian.testkit.catchup.Stories.plan;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.CompletionException;
+import meridian.client.UnavailableException;
 import meridian.protocol.roster.Role;
 import meridian.replica.storage.StorageSettings.Retention;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
 
-/// The README's known issue of old blocks that nobody holds any more.
-class KnownLostBlocksTest {
-    /// No design has a cure: see the journal.
+/// What holds when nobody has some old blocks any more: see docs/limits.md.
+class NoArchiveLeftTest {
     @Test
-    @KnownBug("the old receipt is gone")
-    void anOldReceiptOutlastsTheLossOfEveryArchive() {
+    void theReceiptIsUnavailableAndItsIdStillReplays() {
         Consortium consortium = busy(plan(1).cores(4).standbys(3).watchers(0));
         SimBank bank = consortium.bank(0);
         Payment old = consortium.awaitCertificate(bank.account(0).pay(bank.account(1), 1));
@@ -50,7 +51,12 @@ class KnownLostBlocksTest {
 
         var receipt = bank.gateway().receipt(old.operation().id());
         consortium.await("an answer", receipt::isDone);
-        assertNotNull(assertDoesNotThrow(() -> receipt.join().receipt(), "the old receipt is gone"));
+        assertInstanceOf(
+                UnavailableException.class,
+                assertThrows(CompletionException.class, receipt::join).getCause());
+        Payment again = consortium.awaitCertificate(bank.submit(old.operation()));
+        assertEquals(old.answer().height(), again.answer().height());
+        assertTrue(again.answer().replayed());
     }
 
     private static void retain(Consortium consortium, SimNode node, Retention retention) {

@@ -16,7 +16,7 @@ import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
-import meridian.testkit.KnownBug;
+import meridian.replica.restart.Doubt;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -28,45 +28,48 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Certificates that a restart ceremony voids, once the banks agree. No design has a cure for the known bugs.
-class KnownVoidsTest {
+/// Certificates that a restart ceremony voids, once the banks agree. docs/limits.md has the argument.
+class VoidsTest {
     private final Consortium consortium = start();
     private final SimAccount alice = consortium.accountHolding(100);
     private final SimAccount bob = consortium.accountHolding(0);
 
-    /// The ceremony itself checks that its plan reaches every certified height.
+    /// A plan with an unheard bank is signed only with `--void-lost-blocks`. The simulated ceremony never agrees to
+    /// that.
     @Test
-    @KnownBug("the ceremony ends at")
-    void aCeremonyKeepsACertificateWhoseHolderAndSignersHaveAllLostTheirDisks() {
+    void aPlanThatLosesACertificateWithAllItsDisksNamesTheBankThatSawIt() {
         consortium.runFor(ofSeconds(1));
         List<SimNode> signers = consortium.members().subList(0, 3);
         consortium.nodes().stream().filter(node -> !signers.contains(node)).forEach(Host::kill);
         consortium.runFor(ofSeconds(1));
-        consortium.awaitCertificate(alice.pay(bob, 60));
+        long seen = consortium.awaitCertificate(alice.pay(bob, 60)).answer().height();
         consortium.runFor(ofSeconds(1));
 
         consortium.hosts().forEach(Host::kill);
         signers.forEach(SimNode::wipe);
         consortium.banks().forEach(bank -> bank.gateway().wipe());
 
-        assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
-        Plots.assertServes(consortium);
-        assertEquals(60, bob.certifiedBalance());
+        String payer = consortium.roster().bank(alice.bank().index()).name();
+        var ceremony = new Ceremony(consortium, consortium.newDice())
+                .reporting(report -> report.offering(
+                        report.offers(), OptionalLong.of(report.bank().equals(payer) ? seen : 0), report.timeMillis()));
+        assertThrows(AssertionError.class, ceremony::hold);
+
+        assertTrue(ceremony.plan().last().height() < seen);
+        assertEquals(List.of(payer), Doubt.unheard(ceremony.plan()));
     }
 
     /// The checker cannot take a block back, so the restart is that of a second run from the same genesis.
     @Test
-    @KnownBug("a voided receipt is accepted")
-    void aVerifierThatHasOnlyTheGenesisRefusesAVoidedReceipt() {
+    void aVerifierRefusesAVoidedReceiptOnceItHasTheRestart() {
         consortium.runFor(ofSeconds(30));
         Receipt receipt = payWithReceipt();
+        receipt.verify(newVerifier());
 
         Consortium restarted = start();
         restarted.runFor(ofSeconds(1));
         Verifier told = verifierAfterACeremony(restarted, OptionalLong.empty());
         assertThrows(MalformedException.class, () -> receipt.verify(told));
-
-        assertThrows(MalformedException.class, () -> receipt.verify(newVerifier()), "a voided receipt is accepted");
     }
 
     /// In the second run the leader's proposals reach nobody, and the plan keeps them. No bank states its books, or

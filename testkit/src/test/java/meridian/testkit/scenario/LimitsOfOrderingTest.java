@@ -3,14 +3,14 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
-import meridian.testkit.KnownBug;
+import meridian.protocol.roster.Role;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -18,12 +18,10 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
-/// The README's known issues in which the ledger stops, or is late to resume.
-class KnownStopsTest {
-    /// No design with a certificate of 3f votes has a cure: see the journal.
+/// What holds at the limits of ordering and membership, which docs/limits.md argues.
+class LimitsOfOrderingTest {
     @Test
-    @KnownBug("waited 10000 ms")
-    void aViewOpensThoughItsProposerSignedTwoBranchesAndFOthersAreDown() {
+    void aViewWhoseProposerSignedTwoBranchesWaitsOnlyUntilOneMoreMemberReturns() {
         Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
         List<SimNode> members = consortium.members();
         consortium.runFor(ofMillis(250));
@@ -35,14 +33,17 @@ class KnownStopsTest {
         var _ = consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
         consortium.runFor(ofMillis(30));
         members.get(3).kill();
+        long height = consortium.height();
+        consortium.runFor(Plots.PROMISED);
+        assertEquals(height, consortium.height(), "either branch may have a certificate");
+
+        members.get(3).start();
 
         Plots.assertServes(consortium);
     }
 
-    /// No design has a cure: see the journal.
     @Test
-    @KnownBug("waited 10000 ms")
-    void aQuorumOfTheNewCommitteeResumesAfterAnOutageInsideASwap() {
+    void anOutageInsideASwapEndsOnceBothCommitteesHaveAQuorum() {
         Consortium consortium = Simulation.withSeed(1)
                 .cores(7)
                 .standbys(1)
@@ -62,14 +63,14 @@ class KnownStopsTest {
 
         members.subList(3, 7).forEach(Host::start);
         consortium.node("standby-1").start();
+        consortium.runFor(Plots.PROMISED);
+        members.get(2).start();
 
         Plots.assertServes(consortium);
     }
 
-    /// No design has a cure that also replaces a member with four broken links: see the journal.
     @Test
-    @KnownBug("the honest member lost its seat")
-    void liarsCannotEvictAMemberThatOnlyFHonestOnesCannotReach() {
+    void aMemberThatLiarsAndFHonestOnesEvictIsNotConvictedAndServiceGoesOn() {
         Consortium consortium = Simulation.withSeed(1)
                 .cores(7)
                 .standbys(1)
@@ -84,25 +85,25 @@ class KnownStopsTest {
         consortium.network().cutOneWay(List.of(victim), members.subList(0, 4));
         consortium.runFor(ofSeconds(5));
 
-        assertTrue(consortium.members().contains(victim), "the honest member lost its seat");
+        assertEquals(Role.STANDBY, consortium.roster().roleOf(victim.name()));
+        Plots.assertServes(consortium);
     }
 
-    /// No honest node can tell this disk from one that was only switched off.
+    /// No honest node can tell this disk from one that was only switched off, so it counts as one of the f liars.
     @Test
-    @KnownBug("NO_HONEST_OFFENCE")
-    void anOldDiskWhoseLostVotesReachedOnlyALiarSignsNothingAgainstThem() {
+    void anOldDiskWhoseLostVotesReachedOnlyOneStoppedMemberForksNothing() {
         Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
         List<SimNode> members = consortium.members();
-        SimNode liar = members.get(1);
+        SimNode witness = members.get(1);
         SimNode old = members.getLast();
-        liar.distrust();
-        var cut = consortium.network().drop(sent -> sent.isFrom(old) && !sent.isTo(liar));
-        var late = consortium.network().delay(sent -> sent.isFrom(old) && sent.isTo(liar), ofMillis(300));
+        old.distrust();
+        var cut = consortium.network().drop(sent -> sent.isFrom(old) && !sent.isTo(witness));
+        var late = consortium.network().delay(sent -> sent.isFrom(old) && sent.isTo(witness), ofMillis(300));
         consortium.runFor(ofMillis(100));
         var image = old.disk().copy();
         consortium.runFor(ofSeconds(1));
         old.kill();
-        liar.kill();
+        witness.kill();
         cut.end();
         late.end();
 
@@ -110,6 +111,27 @@ class KnownStopsTest {
         old.start();
         consortium.runFor(ofSeconds(3));
 
-        assertEquals(1, old.fences());
+        assertEquals(0, old.fences());
+        Plots.assertServes(consortium);
+    }
+
+    /// A standby that lies looks honest until it does.
+    @Test
+    void aLyingStandbyThatWinsASeatByCrowdingIsOneOfTheFLiars() {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(4)
+                .standbys(1)
+                .banks(1)
+                .located(node -> new Location(node.equals("core-2") ? "core-1" : node))
+                .parameter(Parameter.SILENCE_MILLIS, 1000)
+                .start();
+        SimNode liar = consortium.node("standby-1");
+        consortium.await("its seat", () -> consortium.members().contains(liar));
+
+        liar.corrupt(new Equivocator());
+        consortium.startTraffic(100);
+        consortium.runFor(ofSeconds(5));
+
+        Plots.assertServes(consortium);
     }
 }

@@ -1,0 +1,57 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.ExpectedFailure.promise;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.stream.Stream;
+import meridian.client.Answer;
+import meridian.protocol.operation.Operation;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Costs;
+import org.junit.jupiter.api.Test;
+
+/// What holds for a bank that has lost every copy of its index of ids: see docs/limits.md.
+class LimitsOfOneBankTest {
+    /// Makes 200,000 transfers take as long to read as a long history does.
+    private static final long NANOS_PER_STORED_BYTE = 5000;
+
+    @Test
+    @KnownBug("waited 120000 ms")
+    void aWipedGatewayWithNoBackupPaysAgainOnceItHasRebuiltAndRepeatsNothing() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
+        SimBank bank = consortium.bank(0);
+        Operation oldest = transferOf(bank);
+        long height = consortium.awaitCertificate(bank.submit(oldest)).answer().height();
+        for (int burst = 0; burst < 25; burst++) {
+            var transfers = Stream.generate(() -> transferOf(bank)).limit(8000).toList();
+            consortium.awaitCertificate(bank.submit(transfers).getLast());
+        }
+        consortium.runFor(ofSeconds(2));
+        var slowReads = new Costs(0, 0, 0, 0, 0, NANOS_PER_STORED_BYTE, 0);
+        consortium.nodes().forEach(node -> node.limitCores(4, slowReads));
+
+        bank.gateway().wipe();
+        bank.gateway().start();
+
+        promise(() -> {
+            Answer again = consortium
+                    .within(ofSeconds(120))
+                    .awaitCertificate(bank.submit(oldest))
+                    .answer();
+            assertEquals(height, again.height());
+            assertTrue(again.replayed());
+            consortium.within(ofSeconds(120)).await("the rebuilt index", bank.gateway()::isServing);
+            Plots.assertServes(consortium);
+        });
+    }
+
+    private static Operation transferOf(SimBank bank) {
+        return new Operation.Transfer(
+                bank.newId(), bank.account(0).id(), bank.account(1).id(), 1);
+    }
+}
