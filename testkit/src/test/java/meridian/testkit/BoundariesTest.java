@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +120,29 @@ class BoundariesTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(inReplica("pool", "consensus", "signing", "seat", "audit"))
+                .check(CODE);
+    }
+
+    @Test
+    void aGatewaysJobsUseOnlyThoseBelowThemAndAreReachedThroughItAlone() {
+        String[] jobs = Stream.of("read", "failover", "write", "trust", "port")
+                .map(job -> "meridian.client.core." + job)
+                .toArray(String[]::new);
+        for (int below = 1; below < jobs.length; below++) {
+            noClasses()
+                    .that()
+                    .resideInAPackage(jobs[below])
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(Arrays.copyOf(jobs, below))
+                    .check(CODE);
+        }
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("meridian.client.core..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(Arrays.copyOf(jobs, jobs.length - 1))
                 .check(CODE);
     }
 

@@ -21,6 +21,12 @@ import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
 import meridian.client.ReceiptLookup;
 import meridian.client.Turn;
+import meridian.client.core.port.Environment;
+import meridian.client.core.read.FeedPosition;
+import meridian.client.core.read.Read;
+import meridian.client.core.write.Inbox;
+import meridian.client.core.write.Submission;
+import meridian.client.core.write.Write;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
@@ -47,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 /// a quorum: see [#withOwnFloor].
 public final class Gateway implements Receiver {
     /// The most operations in one submission.
-    public static final int MAX_SUBMISSION = 100_000;
+    public static final int MAX_SUBMISSION = Submission.MAX_OPERATIONS;
 
     private static final Duration LONGEST_TIMEOUT = Duration.ofDays(365);
 

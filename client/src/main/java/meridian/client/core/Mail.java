@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import meridian.client.core.read.Balances;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.Mailbox;

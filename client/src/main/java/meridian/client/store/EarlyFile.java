@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
-import meridian.client.core.EarlyStore;
+import meridian.client.core.port.EarlyStore;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;

@@ -1,7 +1,7 @@
 package meridian.client.store;
 
 import java.nio.LongBuffer;
-import meridian.client.core.IdHash;
+import meridian.client.core.port.IdHash;
 
 /// A Bloom filter that keeps all of an id's bits in one word, so that "never seen", the answer for nearly every
 /// transfer, costs one read of memory instead of a call into RocksDB.
@@ -46,7 +46,7 @@ final class IdFilter {
         for (int i = 0; i < hashes.limit(); i++) add(hashes.get(i));
     }
 
-    /// See [meridian.client.core.GatewayStore#expect].
+    /// See [meridian.client.core.port.GatewayStore#expect].
     void prefetch(long salt, long[] ids, int count) {
         long seen = 0;
         for (int i = 0; i < count; i++) seen |= words[wordOf(IdHash.of(salt, ids[2 * i], ids[2 * i + 1]))];

@@ -2,7 +2,7 @@ package meridian.client.store;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import meridian.client.core.GatewayStore.Entry;
+import meridian.client.core.port.GatewayStore.Entry;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Kind;

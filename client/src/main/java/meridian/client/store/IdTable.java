@@ -8,11 +8,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
-import meridian.client.core.GatewayStore.Addition;
-import meridian.client.core.GatewayStore.DamagedIndexException;
-import meridian.client.core.GatewayStore.Entry;
-import meridian.client.core.GatewayStore.Marker;
-import meridian.client.core.IdHash;
+import meridian.client.core.port.GatewayStore.Addition;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
+import meridian.client.core.port.GatewayStore.Entry;
+import meridian.client.core.port.GatewayStore.Marker;
+import meridian.client.core.port.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.wire.MalformedException;
@@ -103,14 +103,14 @@ final class IdTable implements AutoCloseable {
         return isKnown ? forFinding.decode(attempt, start, end) : null;
     }
 
-    /// See [meridian.client.core.GatewayStore#foresee].
+    /// See [meridian.client.core.port.GatewayStore#foresee].
     void foresee(byte[] packed) {
         if (!needsRocksOften()) return;
         var operation = new OperationCursor(0, packed);
         for (int i = 0; i < MOST_FORESEEN && operation.next(); i++) want(operation.idHigh(), operation.idLow());
     }
 
-    /// See [meridian.client.core.GatewayStore#expect].
+    /// See [meridian.client.core.port.GatewayStore#expect].
     void expect(long[] ids, int count) {
         IdFilter current = filter;
         if (current != null) current.prefetch(salt, ids, count);

@@ -2,7 +2,7 @@ package meridian.client.store;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import meridian.client.core.GatewayStore.Marker;
+import meridian.client.core.port.GatewayStore.Marker;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;

@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.LongBuffer;
 import java.util.Arrays;
-import meridian.client.core.IdHash;
+import meridian.client.core.port.IdHash;
 
 /// The records of the newest ids, which gather here until they go to RocksDB as one sorted run. Its skip list takes
 /// such a run several times faster than ids in the order of their coming. One thread adds, and any may find.

@@ -4,7 +4,7 @@ import java.util.Queue;
 import meridian.protocol.port.Loop;
 
 /// A loop whose clock stands still. Its tasks, delayed or not, wait in the queue until the test runs them.
-record StoppedLoop(Queue<Runnable> tasks) implements Loop {
+public record StoppedLoop(Queue<Runnable> tasks) implements Loop {
     @Override
     public void post(Runnable task) {
         tasks.add(task);

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
-import meridian.client.core.IdHash;
+import meridian.client.core.port.IdHash;
 import org.junit.jupiter.api.Test;
 
 class RecentIdsTest {

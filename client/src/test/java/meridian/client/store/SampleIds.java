@@ -3,9 +3,9 @@ package meridian.client.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
-import meridian.client.core.GatewayStore.Addition;
-import meridian.client.core.GatewayStore.Entry;
-import meridian.client.core.GatewayStore.Marker;
+import meridian.client.core.port.GatewayStore.Addition;
+import meridian.client.core.port.GatewayStore.Entry;
+import meridian.client.core.port.GatewayStore.Marker;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Kind;

@@ -6,7 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.function.LongConsumer;
-import meridian.client.core.IdHash;
+import meridian.client.core.port.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 

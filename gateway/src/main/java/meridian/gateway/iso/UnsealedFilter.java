@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
 import java.util.function.LongConsumer;
-import meridian.client.core.IdHash;
+import meridian.client.core.port.IdHash;
 import meridian.gateway.iso.UnsealedFile.Paid;
 
 /// A Bloom filter that says which transactions may repeat one of a bank's [UnsealedTransfers].

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import meridian.client.core.EarlyStore;
+import meridian.client.core.port.EarlyStore;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;

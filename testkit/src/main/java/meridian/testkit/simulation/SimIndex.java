@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import meridian.client.core.GatewayStore;
+import meridian.client.core.port.GatewayStore;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Operations;

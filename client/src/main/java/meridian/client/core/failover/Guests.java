@@ -1,0 +1,267 @@
+package meridian.client.core.failover;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Lookup;
+import meridian.client.Reasons;
+import meridian.client.core.port.Environment;
+import meridian.client.core.trust.Fitness;
+import meridian.client.core.write.Submission;
+import meridian.client.core.write.Tenure;
+import meridian.client.core.write.Untold;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.port.Loop;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/// The writer's ends of the lines from its bank's other gateways. Their calls are treated like its own callers', but
+/// end with the life that took them: the spare then turns to whichever gateway writes next.
+public final class Guests {
+    private static final int MAX_GUESTS = 16;
+
+    /// A spare probes twice a second.
+    private static final long GONE_NANOS = 10_000_000_000L;
+    /// A little before a spare that hears no writer answers from its own index.
+    private static final long ALONE_NANOS = 1_100_000_000;
+
+    private static final long COUNTING_GAP_NANOS = 100_000_000;
+
+    /// No spare has shown it.
+    private static final Untold.Place NOWHERE = new Untold.Place(Long.MAX_VALUE, 0);
+
+    /// What the writer knows of ids, for its spares' readers.
+    public interface Lookups {
+        CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos);
+
+        CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos);
+    }
+
+    private final Environment environment;
+    private final Loop loop;
+    private final Tenure tenure;
+    private final Fitness fitness;
+    private final Lookups reads;
+    private final Map<Long, Guest> bySpare = new HashMap<>();
+    private boolean isCounting;
+
+    public Guests(Environment environment, Tenure tenure, Fitness fitness, Lookups reads) {
+        this.environment = environment;
+        this.loop = environment.loop();
+        this.tenure = tenure;
+        this.fitness = fitness;
+        this.reads = reads;
+    }
+
+    /// Takes a letter to the present life.
+    public void receive(Peer.Node carrier, Letter letter) {
+        Guest guest = bySpare.get(letter.spare());
+        if (guest == null) {
+            if (bySpare.size() >= MAX_GUESTS) return;
+            guest = new Guest(letter, carrier);
+            bySpare.put(letter.spare(), guest);
+        }
+        tenure.writes().callers().untold().twinned(1);
+        guest.receive(carrier, letter);
+    }
+
+    public void tick() {
+        long now = loop.nanoTime();
+        Untold untold = tenure.writes().callers().untold();
+        forgetIfOneIsMissing();
+        if (bySpare.size() > untold.twins() && !isCounting) count(untold);
+        for (Guest guest : List.copyOf(bySpare.values())) {
+            if (now - guest.heardNanos > GONE_NANOS) guest.close();
+            else if (now - guest.heardNanos > ALONE_NANOS)
+                tenure.writes().callers().untold().forget();
+        }
+    }
+
+    private void forgetIfOneIsMissing() {
+        Untold untold = tenure.writes().callers().untold();
+        if (bySpare.size() < untold.twins()) untold.forget();
+    }
+
+    /// A spare that has started again is a new guest, and letters of its old self may come at any later time. Only
+    /// those that answer one question were alive together.
+    private void count(Untold untold) {
+        isCounting = true;
+        long deadlineNanos = loop.nanoTime() + ALONE_NANOS;
+        var alive = new ArrayList<Guest>();
+        for (Guest guest : List.copyOf(bySpare.values())) {
+            var _ = guest.askShown(List.of(NOWHERE), deadlineNanos).thenAccept(shown -> {
+                if (shown.isEmpty()) alive.add(guest);
+                untold.twinned(alive.size());
+            });
+        }
+        loop.after(COUNTING_GAP_NANOS, () -> isCounting = false);
+    }
+
+    /// The positions of those outcomes that some spare had shown when this was called. One that does not say so
+    /// in time may have shown all.
+    public CompletableFuture<BitSet> shownAmong(List<Untold.Place> places, long deadlineNanos) {
+        forgetIfOneIsMissing();
+        var shown = CompletableFuture.completedFuture(new BitSet());
+        for (Guest guest : bySpare.values()) {
+            shown = shown.thenCombine(guest.askShown(places, deadlineNanos), (all, more) -> {
+                all.or(more);
+                return all;
+            });
+        }
+        return shown;
+    }
+
+    /// Gives each spare those of these early certificates that it has not had. The highest is first.
+    public void share(List<Certificate<Outcome>> late) {
+        for (Guest guest : bySpare.values()) late.reversed().forEach(guest::share);
+    }
+
+    public void lifeEnded() {
+        List.copyOf(bySpare.values()).forEach(Guest::close);
+    }
+
+    private final class Guest {
+        final Hash opening;
+        final long spare;
+        final long restartHeight;
+        final long number = environment.random().nextLong() | 1;
+        final Line line = new Line(loop, this::carry);
+        final Set<Submission> waiting = new LinkedHashSet<>();
+        final Set<Peer.Node> repliedThrough = new HashSet<>();
+        final Map<Long, CompletableFuture<BitSet>> questions = new HashMap<>();
+        long nextQuestion;
+        Peer.Node route;
+        long serial;
+        long probed;
+        long sharedHeight;
+        long heardNanos = loop.nanoTime();
+        ClientMessage.@Nullable Relay reply;
+        boolean isClosed;
+
+        Guest(Letter first, Peer.Node carrier) {
+            opening = first.opening();
+            spare = first.spare();
+            restartHeight = first.restartHeight();
+            route = carrier;
+        }
+
+        void receive(Peer.Node carrier, Letter letter) {
+            if (letter.serial() > serial) {
+                serial = letter.serial();
+                heardNanos = loop.nanoTime();
+                if (letter.kind() == Letter.Kind.FORWARD) route = carrier;
+            }
+            if (letter.line() == number) {
+                for (byte[] message : line.receive(letter.frame())) {
+                    Errand errand = Errand.decodeIfSound(message);
+                    if (errand != null && !isClosed) run(errand);
+                }
+                tenure.outbox().flush();
+            }
+            if (letter.kind() == Letter.Kind.PROBE && !isClosed) replyToProbe(carrier, letter.serial());
+        }
+
+        /// The spare takes the member whose copy comes first as its route.
+        private void replyToProbe(Peer.Node carrier, long probe) {
+            if (probe > probed) {
+                probed = probe;
+                repliedThrough.clear();
+                reply = signed(line.repeat());
+            }
+            if (reply != null && probe == probed && repliedThrough.add(carrier))
+                environment.network().send(carrier, reply);
+        }
+
+        private void run(Errand errand) {
+            switch (errand) {
+                case Errand.Submit submit -> submit(submit);
+                case Errand.Find find -> {
+                    var _ = reads.lookup(find.id(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
+                            .whenComplete((lookup, _) -> answer(new Errand.Found(find.number(), lookup)));
+                }
+                case Errand.FindUsed find -> {
+                    var _ = reads.usedAmong(find.ids(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
+                            .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
+                }
+                case Errand.WereShown(long question, var positions) -> shown(question, positions);
+                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _, Errand.Late _ -> {}
+            }
+        }
+
+        CompletableFuture<BitSet> askShown(List<Untold.Place> places, long deadlineNanos) {
+            long question = nextQuestion++;
+            var positions = new CompletableFuture<BitSet>();
+            questions.put(question, positions);
+            var all = new BitSet();
+            all.set(0, places.size());
+            loop.after(deadlineNanos - loop.nanoTime(), () -> shown(question, all));
+            if (line.hasRoom() && places.size() <= Submission.MAX_OPERATIONS)
+                answer(new Errand.AskShown(question, places));
+            return positions;
+        }
+
+        void share(Certificate<Outcome> late) {
+            if (late.statement().height() <= sharedHeight || !line.hasRoom()) return;
+            sharedHeight = late.statement().height();
+            answer(new Errand.Late(0, late));
+        }
+
+        private void shown(long question, BitSet positions) {
+            CompletableFuture<BitSet> asked = questions.remove(question);
+            if (asked != null) asked.complete(positions);
+        }
+
+        private void submit(Errand.Submit errand) {
+            Submission submission;
+            try {
+                submission = Submission.of(
+                        errand.operations().array(),
+                        errand.turn(),
+                        errand.await(),
+                        loop.nanoTime(),
+                        loop.nanoTime() + errand.timeoutNanos());
+            } catch (IllegalArgumentException _) {
+                return; // A sound spare has checked the same, so nobody waits for an answer.
+            }
+            if (errand.answered().length() > submission.size()) return;
+            errand.answered().stream().forEach(submission::skip);
+            submission.cameFromSpare();
+            waiting.add(submission);
+            var _ = submission.future().thenAccept(answers -> {
+                waiting.remove(submission);
+                answer(Errand.Submitted.of(errand.number(), answers));
+            });
+            tenure.writes().submit(submission);
+        }
+
+        private void answer(Errand errand) {
+            if (!isClosed) line.send(Errand.encode(errand));
+        }
+
+        private void carry(Line.Frame frame) {
+            if (!isClosed) environment.network().send(route, signed(frame));
+        }
+
+        private ClientMessage.Relay signed(Line.Frame frame) {
+            var kind = fitness.isStalled() ? Letter.Kind.STALLED : Letter.Kind.REPLY;
+            return tenure.sign(new Letter(kind, opening, spare, number, serial, frame, restartHeight)::signed);
+        }
+
+        void close() {
+            isClosed = true;
+            bySpare.remove(spare);
+            for (Submission submission : List.copyOf(waiting))
+                tenure.writes().callers().leavePending(submission, Reasons.NOT_THE_WRITER);
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package meridian.client.core.port;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.Kind;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/// A gateway's disk: the index of every id on its bank's chain, its early certificates, and the evidence on
+/// which it may halt.
+///
+/// The index is a cache. A crash may lose any number of the last additions, as long as the marker goes back with
+/// them. Methods are called on the gateway's loop and must not wait for a write; futures may complete on any thread.
+public interface GatewayStore {
+    /// How far the index reached when the store was opened.
+    Marker marker();
+
+    /// The first record of an id, seeing every addition whose future has completed.
+    ///
+    /// @param attempt holds at `[start, end)` the packed operation to compare with the recorded one
+    /// @throws DamagedIndexException if the index cannot say
+    @Nullable
+    Entry find(long idHigh, long idLow, byte[] attempt, int start, int end);
+
+    /// A hint, from any thread, that these operations are on their way to the loop. An index that must ask its disk
+    /// begins now, so that the loop does not wait for one caller's ids after another's.
+    default void foresee(byte[] packed) {}
+
+    /// A hint that these ids are about to be looked for. Each costs a wait for memory, and a tight loop over many lets
+    /// those waits overlap.
+    ///
+    /// @param ids the high and the low half of each
+    default void expect(long[] ids, int count) {}
+
+    /// Adds the next batch of the chain. An id that is already there keeps its first record. Additions complete in
+    /// order, and fail with [DamagedIndexException] if clearing the index would help.
+    CompletableFuture<Void> add(Addition addition);
+
+    /// Forgets every id, after the additions made so far and before any later one.
+    CompletableFuture<Void> clear();
+
+    /// All that [#keepEvidence] stored, in this or an earlier life.
+    List<byte[]> evidence();
+
+    /// Stores proof of cheating, synced before it returns. It outlives [#clear].
+    void keepEvidence(byte[] proof);
+
+    EarlyStore early();
+
+    /// The last count that [#keepTwins] stored in an earlier life, or 0.
+    int twins();
+
+    /// Stores, in the background, how many other gateways the bank has. It outlives [#clear].
+    void keepTwins(int count);
+
+    /// A point on the bank's chain.
+    ///
+    /// @param height of the block that applied the head
+    /// @param result the hash of the head's result, which vouches for all earlier ones
+    record Marker(ChainHead head, long height, Hash result) implements Writable {
+        public static final Marker START = new Marker(ChainHead.EMPTY, 0, Hash.ZERO);
+
+        public static Marker read(Reader in) {
+            return new Marker(ChainHead.read(in), in.u64(), Hash.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(head).u64(height).put(result);
+        }
+    }
+
+    /// One applied batch.
+    ///
+    /// @param marker the chain's point just after it
+    /// @param outcomes an [Outcome#code] for each of the packed operations
+    /// @param allNew this gateway signed it, so it has checked that no id in it was used before
+    record Addition(Marker marker, byte[] operations, byte[] outcomes, int firstIndex, boolean allNew) {}
+
+    /// What the index holds for an id.
+    ///
+    /// @param sameFields whether the attempt that was looked up equals the recorded operation
+    /// @param kind null if release 1.0.0 indexed it
+    record Entry(Outcome outcome, @Nullable Kind kind, long height, int index, boolean sameFields) {}
+
+    /// The index is unreadable, and must be rebuilt from the ledger.
+    final class DamagedIndexException extends RuntimeException {
+        public DamagedIndexException(String message, @Nullable Throwable cause) {
+            super(message, cause);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/// What a gateway is given: its loop, network, settings and stores.
+package meridian.client.core.port;

@@ -1,0 +1,47 @@
+package meridian.client.core.read;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import meridian.client.Feed;
+import meridian.client.RestartedException;
+import meridian.client.UnavailableException;
+import meridian.client.core.trust.Certificates;
+import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Restart;
+
+/// Where a reader of the feed stands. A restart ceremony may use heights again, so they alone do not say.
+public record FeedPosition(long height, int index, int restarts) {
+    public FeedPosition {
+        if (height < 1 || index < 0 || restarts < Feed.PRESENT)
+            throw new IllegalArgumentException("heights count from 1, and indexes and restarts from 0");
+    }
+
+    /// Checks before the read, since a floor of the abandoned branch would make that wait, and again after it. A page
+    /// names the restarts that were known before it, so one that raced with a restart is not taken for a later one.
+    public CompletableFuture<Feed> read(Certificates certificates, Supplier<CompletableFuture<Feed>> reading) {
+        return CompletableFuture.completedFuture(certificates.epochs()).thenCompose(before -> {
+            requireOn(before);
+            return reading.get().thenApply(page -> {
+                requireOn(certificates.epochs());
+                return new Feed(
+                        page.entries(),
+                        page.throughHeight(),
+                        page.asOf(),
+                        before.restarts().size());
+            });
+        });
+    }
+
+    /// Refuses unless all below it is still on the ledger. Above a restart's roster even a block that its plan keeps
+    /// may be the rival of a lost one.
+    private void requireOn(EpochChain epochs) {
+        if (restarts == Feed.PRESENT) return;
+        List<Restart> all = epochs.restarts();
+        if (restarts > all.size()) throw new UnavailableException("this gateway knows of " + all.size() + " restarts");
+        for (Restart missed : all.subList(restarts, all.size())) {
+            long from = missed.rosterHeight() + 1;
+            if (height > from || (height == from && index > 0)) throw new RestartedException(from, all.size());
+        }
+    }
+}

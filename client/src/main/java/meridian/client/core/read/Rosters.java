@@ -1,0 +1,235 @@
+package meridian.client.core.read;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import meridian.client.Feed;
+import meridian.client.GatewayState;
+import meridian.client.core.port.Environment;
+import meridian.client.core.trust.Certificates;
+import meridian.client.core.trust.Fitness;
+import meridian.client.core.trust.Floor;
+import meridian.client.core.trust.Nodes;
+import meridian.client.core.trust.Queries;
+import meridian.client.core.write.Submission;
+import meridian.client.core.write.Tenure;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.Finding;
+import meridian.protocol.message.Question;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps the roster proven and current: until a node has proven one in this life, it is the founding one.
+/// It reads the bank's head to do so, which also shows a takeover or a new epoch
+/// that no push did.
+public final class Rosters {
+    private static final System.Logger LOG = System.getLogger(Rosters.class.getName());
+    private static final long TIMEOUT_NANOS = 2_000_000_000L;
+    private static final Duration PAUSE_WHILE_OPENING = Duration.ofMillis(50);
+
+    /// How much later than its bank a gateway may hear of an act.
+    private static final long LAG_NANOS = 1_000_000_000;
+
+    private final int bank;
+    private final Loop loop;
+    private final Certificates certificates;
+    private final Floor floor;
+    private final Fitness fitness;
+    private final Queries queries;
+    private final Reads reads;
+    private final Tenure tenure;
+    private final Consumer<Roster> changed;
+    private @Nullable Hash membership;
+    private long provenHeight;
+    private boolean polling;
+    private boolean looking;
+    private boolean scouting;
+    private final Roster founding;
+    private Roster contacts;
+    private volatile Roster current;
+    private volatile boolean isProven;
+
+    public Rosters(
+            Environment environment,
+            Certificates certificates,
+            Floor floor,
+            Fitness fitness,
+            Queries queries,
+            Reads reads,
+            Tenure tenure,
+            Consumer<Roster> changed) {
+        this.bank = environment.bank();
+        this.loop = environment.loop();
+        this.certificates = certificates;
+        this.floor = floor;
+        this.fitness = fitness;
+        this.queries = queries;
+        this.reads = reads;
+        this.tenure = tenure;
+        this.changed = changed;
+        founding = environment.genesis().roster();
+        current = founding;
+        contacts = environment.roster();
+    }
+
+    /// For any thread.
+    public Roster current() {
+        return current;
+    }
+
+    /// For any thread.
+    public boolean isProven() {
+        return isProven;
+    }
+
+    /// Whom to ask. It may come from a file that anyone wrote, so nothing else may rest on it.
+    public Roster contacts() {
+        return contacts;
+    }
+
+    /// A restart ceremony may have voided the roster's height, and with it a bank's admission.
+    public void restarted() {
+        isProven = false;
+        current = founding;
+        membership = null;
+        provenHeight = 0;
+    }
+
+    /// A roster that is no older than this call.
+    public CompletableFuture<Roster> confirm(long deadlineNanos) {
+        return floor.confirm(deadlineNanos)
+                .thenCompose(height -> look(height, deadlineNanos))
+                .thenCompose(this::refreshIfChanged);
+    }
+
+    /// Returns the page once the roster names every bank in it.
+    public CompletableFuture<Feed> named(Feed page, long deadlineNanos) {
+        int highest = 0;
+        for (FeedEntry entry : page.entries()) {
+            if (entry.event() != FeedEntry.Event.DAY_CLOSED)
+                highest = Math.max(
+                        highest,
+                        Math.max(entry.account().bank(), entry.counterparty().bank()));
+        }
+        return once(current.hasBank(highest), page.throughHeight(), deadlineNanos)
+                .thenApply(_ -> page);
+    }
+
+    /// Returns the receipt once the roster has the names that its file needs.
+    public CompletableFuture<Receipt> named(Receipt receipt, long deadlineNanos) {
+        int banks = receipt.proof().batch().summary().bankNames().leaves();
+        return once(current.hasBank(banks - 1), receipt.anchor().commit().height(), deadlineNanos)
+                .thenApply(_ -> receipt);
+    }
+
+    private CompletableFuture<Roster> once(boolean isKnown, long height, long deadlineNanos) {
+        return isKnown || provenHeight >= height
+                ? CompletableFuture.completedFuture(current)
+                : refresh(height, deadlineNanos);
+    }
+
+    public void poll() {
+        if (polling || tenure.state() == GatewayState.STOPPED) return;
+        polling = true;
+        var _ = look(0, loop.nanoTime() + TIMEOUT_NANOS).whenComplete((head, _) -> {
+            polling = false;
+            // An opening waits for this, so after an outage there is little pause between attempts.
+            if (head == null && tenure.isOpening()) loop.after(PAUSE_WHILE_OPENING, this::poll);
+            if (head != null) {
+                var _ = refreshIfChanged(head);
+            }
+        });
+    }
+
+    /// Asks the standbys and members in turn for any later height. The committee that this gateway knows may have
+    /// ended long ago, and its last members may be gone or lying.
+    public void scout() {
+        if (scouting || tenure.state() == GatewayState.STOPPED) return;
+        scouting = true;
+        var _ = reads.newHead(certificates.height() + 1, Nodes.Route.ARCHIVES, loop.nanoTime() + TIMEOUT_NANOS)
+                .whenComplete((_, _) -> scouting = false);
+    }
+
+    /// Callers are told that their bank cannot pay only on a roster that is no older than their calls.
+    public void answerBarredCallers() {
+        List<Submission> barred = looking ? List.of() : tenure.writes().barred();
+        if (barred.isEmpty()) return;
+        looking = true;
+        var _ = confirm(loop.nanoTime() + TIMEOUT_NANOS).whenComplete((roster, _) -> {
+            looking = false;
+            if (roster != null) tenure.writes().stillBarred(barred);
+        });
+    }
+
+    /// The roster, proven at ever later heights until it is as expected, for a moment at most.
+    public CompletableFuture<Roster> await(Predicate<Roster> expected, long deadlineNanos) {
+        long now = loop.nanoTime();
+        long untilNanos = now + Math.min(deadlineNanos - now, LAG_NANOS);
+        return refresh(0, deadlineNanos).thenCompose(_ -> follow(expected, untilNanos));
+    }
+
+    private CompletableFuture<Reads.Head> look(long minHeight, long deadlineNanos) {
+        long askedNanos = fitness.running();
+        return reads.newHead(minHeight, route(), deadlineNanos).thenApply(head -> {
+            fitness.looked(askedNanos);
+            fitness.follow(
+                    head.proof().state().usage().log(), head.anchor().commit().timeMillis());
+            return head;
+        });
+    }
+
+    private CompletableFuture<Roster> follow(Predicate<Roster> expected, long untilNanos) {
+        if (expected.test(current) || untilNanos - loop.nanoTime() <= 0)
+            return CompletableFuture.completedFuture(current);
+        return refresh(provenHeight + 1, untilNanos)
+                .thenCompose(_ -> follow(expected, untilNanos))
+                .exceptionally(_ -> current);
+    }
+
+    private CompletableFuture<Roster> refreshIfChanged(Reads.Head head) {
+        if (head.proof().summary().membership().equals(membership)) return CompletableFuture.completedFuture(current);
+        return refresh(0, loop.nanoTime() + TIMEOUT_NANOS);
+    }
+
+    private CompletableFuture<Roster> refresh(long minHeight, long deadlineNanos) {
+        long least = Math.max(minHeight, certificates.height());
+        return queries.ask(new Question.Members(least), route(), deadlineNanos, (finding, anchor) -> {
+            if (!(finding instanceof Finding.Members(var found, var records, var summary))) return null;
+            long height = anchor.commit().height();
+            boolean proves =
+                    summary.isIn(anchor.commit()) && summary.membership().equals(found.hashWith(records));
+            if (!proves || height < Math.max(least, provenHeight)) return null;
+            provenHeight = height;
+            certificates.trust(found, height);
+            membership = summary.membership();
+            adopt(found);
+            return found;
+        });
+    }
+
+    private void adopt(Roster proven) {
+        String before = fitness.barTo(tenure.paymentKey());
+        fitness.follow(proven);
+        String bar = fitness.barTo(tenure.paymentKey());
+        if (bar != null && !bar.equals(before))
+            LOG.log(Level.WARNING, proven.bank(bank).name() + " cannot pay: " + bar);
+        if (!isProven || !proven.equals(current)) {
+            current = proven;
+            contacts = proven;
+            isProven = true;
+            changed.accept(proven);
+        }
+        if (before != null && bar == null) loop.post(tenure.writes()::readmitWaiting);
+    }
+
+    /// After an outage the members are back first, and each other node that is tried costs a handshake.
+    private Nodes.Route route() {
+        return tenure.isOpening() ? Nodes.Route.MEMBERS : Nodes.Route.FOLLOWERS;
+    }
+}

@@ -1,0 +1,278 @@
+package meridian.client.core.trust;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import meridian.client.UnavailableException;
+import meridian.client.core.port.Environment;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.port.Loop;
+import meridian.protocol.port.Network;
+
+/// The height below which a read may not hold. Another gateway may have returned any certified height, so the members
+/// are polled for the highest that each may have signed.
+///
+/// Any 2f+1 of them include an honest signer of every certificate, so the highest of their reports is at or above all
+/// that was certified when the poll was sent. That rests on no clock, and not on which gateway writes. A liar may
+/// report a height that never comes, so one counts only once it is certified or f+1 members have reached it. Even
+/// they report blocks that a new view may drop, so a read that waits long for such a height polls again.
+public final class Floor {
+    /// While a poll is unanswered, reads gather for this long to share the next.
+    private static final long GATHERING_NANOS = 5_000_000;
+
+    /// Longer than a block takes from its first vote to a standby.
+    private static final long DOUBT_NANOS = 200_000_000;
+
+    private static final int MAX_ROUNDS = 32;
+    private static final int MAX_WAITING = 65_536;
+
+    private record Waiter(long deadlineNanos, CompletableFuture<Long> floor) {}
+
+    /// @param reports each member's first since this poll, which is its lowest
+    private record Round(long number, Map<String, Long> reports, List<Waiter> waiters) {}
+
+    /// A read at a polled height that has no certificate yet.
+    private record Hopeful<T>(
+            long height,
+            long sinceNanos,
+            long minHeight,
+            long deadlineNanos,
+            LongFunction<CompletableFuture<T>> read,
+            CompletableFuture<T> result) {
+        Hopeful<T> at(long nextHeight, long nowNanos) {
+            return new Hopeful<>(nextHeight, nowNanos, minHeight, deadlineNanos, read, result);
+        }
+    }
+
+    private final Loop loop;
+    private final Network network;
+    private final Certificates certificates;
+    private final Fitness fitness;
+    private final ArrayDeque<Round> rounds = new ArrayDeque<>();
+    private final ArrayDeque<Hopeful<?>> hopefuls = new ArrayDeque<>();
+    private final Map<String, Long> latestReports = new HashMap<>();
+    private final Backoff silence = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
+    private List<Waiter> gathered = new ArrayList<>();
+    private int waiting;
+    private long lastNumber;
+    private long nextPollNanos;
+    private boolean pollPlanned;
+
+    private long lastConfirmed;
+    private long highestEarly;
+    private long highestReturned;
+    private long highestGiven;
+
+    public Floor(Environment environment, Certificates certificates, Fitness fitness) {
+        this.fitness = fitness;
+        highestGiven = environment.store().marker().height();
+        this.loop = environment.loop();
+        this.network = environment.network();
+        this.certificates = certificates;
+        // An answer to an earlier life's poll must not pass for one to this life's.
+        lastNumber = environment.random().nextLong(1L << 62);
+        nextPollNanos = loop.nanoTime();
+    }
+
+    /// Runs a read that begins now at its floor.
+    ///
+    /// @param isOwn the caller says that it has seen nothing above `minHeight`, so the members need not be asked
+    public <T> CompletableFuture<T> above(
+            long minHeight, boolean isOwn, long deadlineNanos, LongFunction<CompletableFuture<T>> read) {
+        var floor = isOwn && minHeight > 0 ? completedFuture(minHeight) : polled(minHeight, deadlineNanos);
+        return floor.thenCompose(height -> {
+            CompletableFuture<T> result = read.apply(height);
+            if (height > Math.max(minHeight, certifiedHeight()))
+                hopefuls.add(new Hopeful<>(height, loop.nanoTime(), minHeight, deadlineNanos, read, result));
+            return result;
+        });
+    }
+
+    private CompletableFuture<Long> polled(long minHeight, long deadlineNanos) {
+        return confirm(deadlineNanos)
+                .thenApply(confirmed -> Math.max(confirmed, Math.max(minHeight, certifiedHeight())));
+    }
+
+    /// Whether the ledger is at this height or an honest member has reached it.
+    public boolean isReached(long height) {
+        return height <= Math.max(lastConfirmed, certifiedHeight());
+    }
+
+    /// The highest height that is known to have a certificate of any kind.
+    public long certifiedHeight() {
+        return Math.max(certificates.height(), Math.max(highestEarly, highestReturned));
+    }
+
+    /// A caller was given this height on other grounds than a certificate that this gateway holds.
+    public void returned(long height) {
+        highestReturned = Math.max(highestReturned, give(height));
+    }
+
+    /// A caller may be given this height.
+    public long give(long height) {
+        highestGiven = Math.max(highestGiven, height);
+        return height;
+    }
+
+    /// The lowest state that may answer a read with this floor. In an outage the nodes that are left may lack the
+    /// newest certificate, and then it need only be below nothing that a caller has had here.
+    public long leastState(long minHeight) {
+        long newest = certificates.height();
+        return Math.max(minHeight, fitness.lacksQuorum() ? Math.min(newest, highestGiven) : newest);
+    }
+
+    /// A restart ceremony has voided every height above this one.
+    public void restarted(long lastHeight) {
+        highestReturned = Math.min(highestReturned, lastHeight);
+        lastConfirmed = Math.min(lastConfirmed, lastHeight);
+    }
+
+    /// The height of the highest early certificate that is held, or 0.
+    void heldEarly(long height) {
+        highestEarly = give(height);
+    }
+
+    /// A height at or above every one that is certified now.
+    public CompletableFuture<Long> confirm(long deadlineNanos) {
+        if (waiting >= MAX_WAITING) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
+        var waiter = new Waiter(deadlineNanos, new CompletableFuture<>());
+        gathered.add(waiter);
+        waiting++;
+        if (rounds.size() < MAX_ROUNDS) planPoll();
+        return waiter.floor;
+    }
+
+    /// Whether a member of the present committee has answered a poll, about the present epoch.
+    public boolean counts(Peer.Node from, ClientMessage.Polled report) {
+        Committee committee = certificates.epochs().current();
+        return report.epoch() == committee.epoch()
+                && committee.seatOf(from.name()) != Committee.NO_SEAT
+                && report.number() <= lastNumber;
+    }
+
+    public long lastPoll() {
+        return lastNumber;
+    }
+
+    public void reported(Peer.Node from, ClientMessage.Polled report) {
+        if (!counts(from, report)) return;
+        Committee committee = certificates.epochs().current();
+        latestReports.put(from.name(), report.height());
+        for (Round round : rounds) {
+            boolean isNews =
+                    round.number <= report.number() && round.reports.putIfAbsent(from.name(), report.height()) == null;
+            // If these are all who answer, only their next reports can vouch for the highest.
+            if (isNews && round.reports.size() == committee.quorum()) planPoll();
+        }
+        settle();
+    }
+
+    /// Reports are about one epoch.
+    public void committeeChanged() {
+        latestReports.clear();
+        rounds.forEach(round -> round.reports.clear());
+        if (waiting > 0) planPoll();
+    }
+
+    /// Members have come back.
+    public void retrySoon() {
+        silence.reset();
+        nextPollNanos = loop.nanoTime();
+    }
+
+    public void tick() {
+        while (!hopefuls.isEmpty() && isDue(hopefuls.element())) doubt(hopefuls.remove());
+        if (waiting == 0) return;
+        settle();
+        long now = loop.nanoTime();
+        fail(
+                waiter -> waiter.deadlineNanos - now <= 0,
+                "no quorum confirmed the bank's height; a caller that knows it passes min_height and own_floor");
+        if (waiting > 0 && now - nextPollNanos >= 0) {
+            poll();
+            nextPollNanos = now + silence.failed();
+        }
+    }
+
+    public void failAll(String cause) {
+        fail(_ -> true, cause);
+    }
+
+    private boolean isDue(Hopeful<?> hopeful) {
+        return hopeful.result.isDone() || loop.nanoTime() - hopeful.sinceNanos >= DOUBT_NANOS;
+    }
+
+    /// A later poll serves an earlier read as well, so if its floor is lower, the read is also tried there.
+    private <T> void doubt(Hopeful<T> hopeful) {
+        if (hopeful.result.isDone() || hopeful.height <= Math.max(hopeful.minHeight, certifiedHeight())) return;
+        var _ = polled(hopeful.minHeight, hopeful.deadlineNanos).thenAccept(height -> {
+            if (height < hopeful.height && !hopeful.result.isDone()) {
+                var _ = hopeful.read.apply(height).thenAccept(hopeful.result::complete);
+            }
+            hopefuls.add(hopeful.at(Math.min(height, hopeful.height), loop.nanoTime()));
+        });
+    }
+
+    private void planPoll() {
+        if (pollPlanned) return;
+        pollPlanned = true;
+        boolean isUrgent = rounds.isEmpty();
+        Runnable task = () -> {
+            pollPlanned = false;
+            if (waiting > 0) poll();
+        };
+        if (isUrgent) loop.post(task);
+        else loop.after(GATHERING_NANOS, task);
+    }
+
+    public void poll() {
+        lastNumber++;
+        if (!gathered.isEmpty()) {
+            if (rounds.isEmpty()) nextPollNanos = loop.nanoTime() + silence.failed();
+            // A later poll serves an earlier read as well.
+            if (rounds.size() == MAX_ROUNDS) gathered.addAll(0, rounds.removeLast().waiters);
+            rounds.add(new Round(lastNumber, new HashMap<>(), gathered));
+            gathered = new ArrayList<>();
+        }
+        network.broadcast(Nodes.peersOf(certificates.epochs().current()), new ClientMessage.Poll(lastNumber));
+    }
+
+    private void settle() {
+        Committee committee = certificates.epochs().current();
+        while (!rounds.isEmpty() && rounds.element().reports.size() >= committee.quorum()) {
+            long height = sorted(rounds.element().reports)[committee.quorum() - 1];
+            long vouched = sorted(latestReports)[latestReports.size() - 1 - committee.faults()];
+            if (height > Math.max(vouched, certifiedHeight())) return;
+            List<Waiter> waiters = rounds.remove().waiters;
+            waiting -= waiters.size();
+
+            lastConfirmed = height;
+            silence.reset();
+            waiters.forEach(waiter -> waiter.floor.complete(height));
+            if (!gathered.isEmpty()) planPoll();
+        }
+    }
+
+    private static long[] sorted(Map<String, Long> reports) {
+        return reports.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    }
+
+    private void fail(Predicate<Waiter> which, String cause) {
+        var failed = new ArrayList<Waiter>();
+        gathered.removeIf(waiter -> which.test(waiter) && failed.add(waiter));
+        rounds.forEach(round -> round.waiters.removeIf(waiter -> which.test(waiter) && failed.add(waiter)));
+        rounds.removeIf(round -> round.waiters.isEmpty());
+        waiting -= failed.size();
+        failed.forEach(waiter -> waiter.floor.completeExceptionally(new UnavailableException(cause)));
+    }
+}

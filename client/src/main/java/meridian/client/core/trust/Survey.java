@@ -1,0 +1,53 @@
+package meridian.client.core.trust;
+
+import meridian.client.core.port.Environment;
+import meridian.protocol.message.Finding;
+import meridian.protocol.message.Question;
+import meridian.protocol.port.Loop;
+
+/// Times the standbys and members in turn for as long as the bank reads, with a question that none of them has to wait
+/// for.
+public final class Survey {
+    private static final long PAUSE_NANOS = 500_000_000;
+    private static final long IDLE_NANOS = 60_000_000_000L;
+
+    /// These come without a pause when reading begins. The first opens the connections.
+    private static final int FIRST_ROUNDS = 2;
+
+    private final Loop loop;
+    private final Nodes nodes;
+    private final Queries queries;
+    private final long timeoutNanos;
+    private long readNanos;
+    private long nextNanos;
+    private int hurried;
+
+    public Survey(Environment environment, Nodes nodes, Queries queries) {
+        this.loop = environment.loop();
+        this.nodes = nodes;
+        this.queries = queries;
+        // One that misses it is only not the quickest, and must not be taken for slow.
+        timeoutNanos = environment.settings().hedgeAfter().toNanos() * 3 / 4;
+        nextNanos = loop.nanoTime();
+        readNanos = nextNanos - IDLE_NANOS;
+    }
+
+    public void reading() {
+        long now = loop.nanoTime();
+        if (now - readNanos >= IDLE_NANOS) hurried = FIRST_ROUNDS * nodes.surveyedCount();
+        readNanos = now;
+    }
+
+    public void tick() {
+        long now = loop.nanoTime();
+        if (now - readNanos >= IDLE_NANOS || now - nextNanos < 0) return;
+        if (hurried > 0) hurried--;
+        nextNanos = hurried > 0 ? now : now + PAUSE_NANOS;
+        var _ = queries.ask(
+                new Question.Head(0),
+                Nodes.Route.SURVEY,
+                now + timeoutNanos,
+                (finding, anchor) ->
+                        finding instanceof Finding.Head(var proof) && proof.isIn(anchor.commit()) ? finding : null);
+    }
+}

@@ -1,0 +1,122 @@
+package meridian.client.core.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.TreeMap;
+import meridian.client.core.port.IdHash;
+
+/// Where each id is that has been accepted but is not yet in the index: a table with linear probing that neither
+/// allocates nor boxes for an entry. It holds only a hash of each id, so a search for a new one reads a single cache
+/// line. The id itself is in its parcel.
+///
+/// Ids are numbered as they come, and leave in the same order. So forgetting a parcel only moves a floor, and the cells
+/// below it are swept out when the table is next rebuilt.
+final class OpenIds {
+    static final long ABSENT = -1;
+    private static final int LEAST_CAPACITY = 16;
+
+    private final long seed;
+
+    /// By the number of their first id.
+    private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
+
+    /// The hash in the high half and the low half of the id's number, or zero if the cell is empty.
+    private long[] cells = new long[LEAST_CAPACITY];
+
+    private int usedCells;
+    private long floor;
+    private long next;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
+    private long prefetched;
+
+    OpenIds(long seed) {
+        this.seed = seed;
+    }
+
+    /// A handle for [#parcel] and [#slot] that is good until its parcel is forgotten, or [#ABSENT].
+    long find(long high, long low) {
+        int hash = hash(high, low);
+        for (int cell = home(hash); cells[cell] != 0; cell = after(cell)) {
+            if (hashOf(cells[cell]) != hash) continue;
+            long number = numberOf(cells[cell]);
+            if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
+        }
+        return ABSENT;
+    }
+
+    /// See `GatewayStore.expect`.
+    void expect(long[] ids, int count) {
+        long seen = 0;
+        for (int i = 0; i < count; i++) seen |= cells[home(hash(ids[2 * i], ids[2 * i + 1]))];
+        prefetched = seen;
+    }
+
+    Parcel parcel(long handle) {
+        return requireNonNull(parcels.floorEntry(handle)).getValue();
+    }
+
+    int slot(long handle) {
+        return (int) (handle - parcel(handle).firstNumber());
+    }
+
+    /// Adds an id that is absent, and that the parcel holds in this slot. A parcel's ids come together and in order.
+    void put(long high, long low, Parcel parcel, int slot) {
+        if (slot == 0) {
+            parcel.numberFrom(next);
+            parcels.put(next, parcel);
+        }
+        if (2 * usedCells >= cells.length) rebuild();
+        insert(((long) hash(high, low) << Integer.SIZE) | Integer.toUnsignedLong((int) next++));
+    }
+
+    /// Forgets the ids of this parcel and of all before it.
+    void forgetThrough(Parcel parcel) {
+        floor = Math.max(floor, parcel.firstNumber() + parcel.count());
+        parcels.headMap(floor).clear();
+    }
+
+    /// Gives back the memory that a burst took.
+    void trim() {
+        if (cells.length > LEAST_CAPACITY && next - floor < cells.length / 32) rebuild();
+    }
+
+    /// Odd, so that no entry is zero.
+    private int hash(long high, long low) {
+        return (int) IdHash.of(seed, high, low) | 1;
+    }
+
+    /// Cells are in the order of their hashes, so a rebuild writes them almost in sequence.
+    private int home(int hash) {
+        return IdHash.within((long) hash << Integer.SIZE, cells.length);
+    }
+
+    private int after(int cell) {
+        return cell + 1 == cells.length ? 0 : cell + 1;
+    }
+
+    private static int hashOf(long entry) {
+        return (int) (entry >>> Integer.SIZE);
+    }
+
+    /// No entry outlasts 2^31 later ones, since a rebuild comes far sooner.
+    private long numberOf(long entry) {
+        return next + ((int) entry - (int) next);
+    }
+
+    private void insert(long entry) {
+        int cell = home(hashOf(entry));
+        while (cells[cell] != 0) cell = after(cell);
+        cells[cell] = entry;
+        usedCells++;
+    }
+
+    private void rebuild() {
+        long[] old = cells;
+        cells = new long[Math.toIntExact(LEAST_CAPACITY + 4 * (next - floor))];
+        usedCells = 0;
+        for (long entry : old) {
+            if (entry != 0 && numberOf(entry) >= floor) insert(entry);
+        }
+    }
+}

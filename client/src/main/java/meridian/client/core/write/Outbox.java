@@ -1,0 +1,366 @@
+package meridian.client.core.write;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import meridian.client.ClientSettings;
+import meridian.client.core.port.Environment;
+import meridian.client.core.trust.Nodes;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// The batches of one life of a gateway: gathered, signed within the window, and sent until they are certified.
+/// Dropping an outbox is safe, because the next life's opening voids whatever of it has not been applied.
+public final class Outbox {
+    private static final long LONGEST_RESEND_GAP_NANOS = 1_000_000_000;
+
+    /// Longer than a change of leader or of committee takes, so that neither refuses a write.
+    private static final long LONGEST_QUEUEING_NANOS = 1_000_000_000;
+
+    /// A bank with less than this in flight is not the cause of an overload, and is not refused for one.
+    private static final int BACKLOG_BYTES = 64 << 10;
+
+    /// What a member gets at first of the batches that it lacks.
+    private static final int PAGE_BYTES = 128 << 10;
+
+    private static final int PAGE_BATCHES = 64;
+    private static final int MOST_PAGES = Limits.WINDOW_BATCHES / PAGE_BATCHES;
+
+    /// However little of a bank's is certified in an overload, it may have this part of its queue under way.
+    private static final int LEAST_BACKLOG_DIVISOR = 100;
+
+    /// However little has been certified lately, this part of the queue or a full batch may be in flight.
+    private static final int LEAST_WINDOW_DIVISOR = 10;
+
+    private static final int LARGE_BATCH_BYTES = 16 << 10;
+
+    private final Environment environment;
+    private final ClientSettings settings;
+    private final Loop loop;
+    private final Inbox inbox;
+    private final Nodes nodes;
+    private final Signer signer;
+    private final SigningDomain domain;
+    private final OpenIds ids;
+    private final BatchPace pace;
+    private final BacklogLimit limit;
+    private final Inquiries inquiries = new Inquiries();
+    private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
+    private final ArrayDeque<Parcel> inFlight = new ArrayDeque<>();
+    private final Map<Hash, Parcel> inFlightByHash = new HashMap<>();
+    private ChainHead signedHead = ChainHead.EMPTY;
+    private int queuedOperations;
+    private int inFlightOperations;
+    private int inFlightBytes;
+    private long nextSigningNanos;
+    private boolean flushPlanned;
+    private boolean signing;
+    private boolean abandoned;
+    private long progressNanos;
+    private long landedNanos;
+    private long resentNanos;
+    private long lastTookNanos;
+    private long resendGapNanos;
+
+    Outbox(Environment environment, Inbox inbox, Nodes nodes, Signer signer) {
+        this.environment = environment;
+        this.settings = environment.settings();
+        this.loop = environment.loop();
+        this.inbox = inbox;
+        this.nodes = nodes;
+        this.signer = signer;
+        domain = environment.genesis().domain(environment.scheme());
+        ids = new OpenIds(environment.random().nextLong());
+        pace = new BatchPace(settings.batchInterval().toNanos());
+        limit = new BacklogLimit(settings.maxQueuedOperations() / LEAST_BACKLOG_DIVISOR, loop.nanoTime());
+        nextSigningNanos = loop.nanoTime();
+        resentNanos = loop.nanoTime();
+        landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
+    }
+
+    OpenIds ids() {
+        return ids;
+    }
+
+    public int queuedOperations() {
+        return queuedOperations;
+    }
+
+    /// Call at every tick: see [BacklogLimit#running].
+    void running() {
+        limit.running(loop.nanoTime());
+    }
+
+    /// Whether a new write must be refused as overloaded.
+    boolean isBackedUp() {
+        running();
+        return limit.refuses(isOverdue(), (long) queuedOperations + inFlightOperations, loop.nanoTime());
+    }
+
+    /// Whether something has waited for so long that more would only wait longer: for the window, or for its turn
+    /// behind batches that are landing. The window alone would let an overloaded ledger queue many seconds of work.
+    private boolean isOverdue() {
+        long now = loop.nanoTime();
+        Parcel first = queued.peek();
+        if (first != null && !fitsWindow(first) && now - first.begunNanos() > LONGEST_QUEUEING_NANOS) return true;
+        Parcel oldest = inFlight.peek();
+        return oldest != null
+                && inFlightBytes > BACKLOG_BYTES
+                && now - oldest.begunNanos() > LONGEST_QUEUEING_NANOS
+                && now - landedNanos < LONGEST_QUEUEING_NANOS / 2;
+    }
+
+    /// Whether the window may soon hold up what is queued.
+    public boolean isHalfFull() {
+        return 2 * inFlight.size() >= settings.windowBatches()
+                || 2 * inFlightBytes >= Limits.WINDOW_BYTES
+                || outrunsLedger(2L * inFlightOperations);
+    }
+
+    public int batchesInFlight() {
+        return inFlight.size();
+    }
+
+    /// Sends this life's opening, and returns its hash.
+    Hash open(Hash previousOpening) {
+        var random = environment.random();
+        var nonce = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+        var opening = Batch.opening(domain, signer, environment.bank(), previousOpening, nonce);
+        send(new Parcel(0, loop.nanoTime()), opening);
+        return opening.hash();
+    }
+
+    /// Later batches follow this head, which is the applied opening's.
+    void opened(ChainHead head) {
+        signedHead = head;
+    }
+
+    /// Sees to it that the next operations share a batch.
+    void makeRoom(int count, int bytes, Callers callers) {
+        Parcel last = queued.peekLast();
+        boolean fits = last != null
+                && last.count() + count <= settings.maxBatchOperations()
+                && last.sizeBytes() + bytes <= Limits.BATCH_BYTES;
+        if (fits) return;
+        queued.add(new Parcel(bytes, loop.nanoTime()));
+        queued.getLast().begunFor(callers);
+    }
+
+    /// Adds an operation whose id is new, after [#makeRoom].
+    void enqueue(OperationCursor cursor, Submission submission, int position) {
+        Parcel parcel = queued.getLast();
+        int slot = parcel.append(submission.operations(), cursor);
+        ids.put(cursor.idHigh(), cursor.idLow(), parcel, slot);
+        parcel.await(slot, submission, position);
+        queuedOperations++;
+    }
+
+    /// Signs what the window has room for once the interval has passed, and a large full batch at once. Small ones wait
+    /// even if they are full, so that they share packets.
+    public void flush() {
+        long waitNanos = nextSigningNanos - loop.nanoTime();
+        boolean due = !flushPlanned && waitNanos <= 0;
+        for (Parcel next = queued.peek(); next != null && !signing && fitsWindow(next); next = queued.peek()) {
+            boolean full = queued.size() > 1 || next.count() >= settings.maxBatchOperations();
+            if (!due && !(full && next.sizeBytes() >= LARGE_BATCH_BYTES)) {
+                planFlush(waitNanos);
+                return;
+            }
+            queued.remove();
+            queuedOperations -= next.count();
+            long intervalNanos =
+                    pace.untilTick(pace.intervalNanos(oldestAgeNanos()), settings.batchTick(), loop.wallNanos());
+            nextSigningNanos = loop.nanoTime() + intervalNanos;
+            sign(next);
+            if (intervalNanos > 0) planFlush(intervalNanos);
+        }
+    }
+
+    @Nullable
+    Parcel inFlight(Hash batch) {
+        return inFlightByHash.get(batch);
+    }
+
+    @Nullable
+    Parcel oldest() {
+        return inFlight.peek();
+    }
+
+    /// The oldest batch is on the chain. Its ids stay open until [#indexed].
+    void landed() {
+        Parcel parcel = inFlight.remove();
+        inFlightByHash.remove(parcel.batch().hash());
+        inFlightBytes -= parcel.batch().sizeBytes();
+        inFlightOperations -= parcel.batch().count();
+        limit.certified(parcel.batch().count(), loop.nanoTime() - parcel.begunNanos(), loop.nanoTime());
+        long sinceLastNanos = loop.nanoTime() - landedNanos;
+        landedNanos += sinceLastNanos;
+        pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
+        // The time before a resend may have been a loss, which says nothing of the ledger's speed.
+        lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);
+        progressed();
+    }
+
+    /// The index has one more parcel. It takes them in order, though the news may come in another.
+    void indexed(Parcel parcel) {
+        ids.forgetThrough(parcel);
+    }
+
+    /// Sends the oldest batch again if nothing has landed for a while, and says whether it did. A stall usually means
+    /// that the members are busy, and copies would slow them further. So each is asked which of the rest it lacks.
+    boolean resendIfStalled() {
+        if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
+        progressNanos = loop.nanoTime();
+        resentNanos = progressNanos;
+        // An opening is tiny, and after an outage members drop it until they have loaded their state.
+        long longerNanos = resendGapNanos
+                + resendGapNanos / (inFlight.element().batch().header().isOpening() ? 16 : 1);
+        resendGapNanos = Math.max(resendGapNanos, Math.min(longerNanos, LONGEST_RESEND_GAP_NANOS));
+        environment
+                .network()
+                .broadcast(
+                        nodes.members(),
+                        new ClientMessage.Submit(inFlight.element().batch()));
+        inquiries.stalled();
+        if (inFlight.size() > 1) inquire(nodes.members(), sequenceOf(inFlight.getLast()));
+        return true;
+    }
+
+    public void resendLacking(Peer.Node member, ClientMessage.Lacking answer) {
+        int pages = nodes.members().contains(member) ? Math.min(inquiries.pagesFor(member, answer), MOST_PAGES) : 0;
+        long sentThrough = 0;
+        int bytes = 0;
+        int batches = 0;
+        for (Parcel parcel : inFlight) {
+            if (bytes >= pages * PAGE_BYTES || batches == pages * PAGE_BATCHES) break;
+            if (sequenceOf(parcel) < answer.first() || sequenceOf(parcel) > answer.last()) continue;
+            environment.network().send(member, new ClientMessage.Submit(parcel.batch()));
+            sentThrough = sequenceOf(parcel);
+            bytes += parcel.batch().sizeBytes();
+            batches++;
+        }
+        if (batches == 0) return;
+        inquiries.served(member, sentThrough, pages);
+        if (sentThrough < answer.last()) inquire(List.of(member), answer.last());
+    }
+
+    /// For members that may have none of them. Their return may end an outage, so the pauses start short again.
+    void resendTo(Collection<Peer.Node> members) {
+        if (!members.isEmpty())
+            resendGapNanos = Math.min(resendGapNanos, settings.resendAfter().toNanos());
+        for (Parcel parcel : inFlight) {
+            if (parcel.result() == null)
+                environment.network().broadcast(members, new ClientMessage.Submit(parcel.batch()));
+        }
+    }
+
+    /// Ends this life's signing, and returns its batches that may still apply until the next opening does.
+    Map<Hash, Parcel> abandon() {
+        abandoned = true;
+        queued.clear();
+        queuedOperations = 0;
+        return inFlightByHash;
+    }
+
+    private void inquire(Collection<Peer.Node> members, long lastSequence) {
+        Parcel oldest = inFlight.element();
+        var after = new ChainHead(sequenceOf(oldest), oldest.batch().hash(), signedHead.opening());
+        environment.network().broadcast(members, new ClientMessage.Inquiry(inquiries.current(), after, lastSequence));
+    }
+
+    private static long sequenceOf(Parcel parcel) {
+        return parcel.batch().header().sequence();
+    }
+
+    private boolean fitsWindow(Parcel next) {
+        // The margin covers a batch's header.
+        return inFlight.size() < settings.windowBatches()
+                && inFlightBytes + next.sizeBytes() + 256 <= Limits.WINDOW_BYTES
+                && !outrunsLedger(inFlightOperations);
+    }
+
+    /// A signed batch cannot be shed, and a steep overload would fill the window before it shows. So the window opens
+    /// only as fast as certificates come back, which doubles it with each round trip.
+    private boolean outrunsLedger(long operations) {
+        int least = Math.max(settings.maxBatchOperations(), settings.maxQueuedOperations() / LEAST_WINDOW_DIVISOR);
+        return operations > least && operations > limit.earned(loop.nanoTime());
+    }
+
+    private long oldestAgeNanos() {
+        Parcel oldest = inFlight.peek();
+        return oldest == null ? 0 : loop.nanoTime() - oldest.signedNanos();
+    }
+
+    private void planFlush(long waitNanos) {
+        if (flushPlanned) return;
+        flushPlanned = true;
+        inbox.restFor(waitNanos, () -> flushPlanned = false);
+    }
+
+    /// Hashing is a quarter of a busy loop's work, so a large batch is signed beside it, and the next waits for that.
+    private void sign(Parcel parcel) {
+        ChainHead head = signedHead;
+        byte[] operations = parcel.seal(loop.nanoTime());
+        int count = parcel.count();
+        Supplier<Batch> work = () -> Batch.after(head, domain, signer, environment.bank(), operations, count);
+        if (operations.length < LARGE_BATCH_BYTES) {
+            extend(parcel, work.get());
+            return;
+        }
+        signing = true;
+        environment.helper().execute(() -> loop.post(signedBy(work, parcel)));
+    }
+
+    /// Does the work, and returns what the loop must do next. A signer's failure belongs on the loop too.
+    private Runnable signedBy(Supplier<Batch> work, Parcel parcel) {
+        try {
+            Batch batch = work.get();
+            return () -> {
+                signing = false;
+                if (abandoned) return;
+                extend(parcel, batch);
+                flush();
+            };
+        } catch (RuntimeException | Error failure) {
+            return () -> {
+                throw failure;
+            };
+        }
+    }
+
+    private void extend(Parcel parcel, Batch batch) {
+        signedHead = requireNonNull(signedHead.after(batch));
+        send(parcel, batch);
+    }
+
+    private void send(Parcel parcel, Batch batch) {
+        environment.network().broadcast(nodes.members(), new ClientMessage.Submit(batch));
+        if (inFlight.isEmpty()) progressed();
+        parcel.signed(batch, loop.nanoTime());
+        inFlight.add(parcel);
+        inFlightByHash.put(batch.hash(), parcel);
+        inFlightBytes += batch.sizeBytes();
+        inFlightOperations += batch.count();
+    }
+
+    /// A ledger that is slow is not stalled, and copies would slow it further.
+    private void progressed() {
+        progressNanos = loop.nanoTime();
+        resendGapNanos =
+                Math.max(settings.resendAfter().toNanos(), Math.min(2 * lastTookNanos, LONGEST_RESEND_GAP_NANOS));
+    }
+}

@@ -1,0 +1,456 @@
+package meridian.client.core.write;
+
+import static meridian.client.GatewayState.OPENING;
+import static meridian.client.GatewayState.SPARE;
+import static meridian.client.GatewayState.SUPERSEDED;
+import static meridian.client.GatewayState.WRITING;
+
+import java.lang.System.Logger.Level;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import meridian.client.Answer;
+import meridian.client.Basis;
+import meridian.client.GatewayState;
+import meridian.client.Lookup;
+import meridian.client.Reasons;
+import meridian.client.core.port.Environment;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
+import meridian.client.core.trust.Certificates;
+import meridian.client.core.trust.Fitness;
+import meridian.client.core.trust.Floor;
+import meridian.client.core.trust.Nodes;
+import meridian.client.core.trust.ProvenBatches;
+import meridian.client.core.trust.Queries;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.message.Finding.Chain.Link;
+import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BatchProof;
+import meridian.protocol.proof.BatchResult;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
+import org.jspecify.annotations.Nullable;
+
+/// Whether this gateway may write, and all that follows from it.
+///
+/// It writes only while the last opening on the chain is its own and the index holds everything before that. Every
+/// later batch on the chain is then one that it signed, so it knows every id.
+///
+/// An opening names the one before it, so of two gateways that would follow the same writer, one does. The other gives
+/// way, unless it was told to take over.
+public final class Tenure implements BankChain.Listener {
+    private static final System.Logger LOG = System.getLogger(Tenure.class.getName());
+
+    public interface Listener {
+        /// Comes before the state changes.
+        void lifeEnded();
+
+        void stateChanged();
+
+        /// An opening is about to be sent.
+        void opens();
+
+        /// More of the chain is known.
+        void advanced();
+
+        /// A submission for whichever gateway writes.
+        void forward(Submission submission);
+
+        void forked(Certificate<Commit> one, Certificate<Commit> other);
+
+        void failed(Throwable cause);
+    }
+
+    private final Environment environment;
+    private final SigningDomain domain;
+    private final Inbox inbox;
+    private final Nodes nodes;
+    private final Certificates certificates;
+    private final ProvenBatches proven;
+    private final Listener listener;
+    private final Floor floor;
+    private final Fitness fitness;
+    private final Writes writes;
+    private final BankChain chain;
+    private final Introduction introduction;
+
+    /// What earlier lives signed. Their callers still wait, and it may still apply until a later opening has.
+    private final Map<Hash, Parcel> retired = new HashMap<>();
+
+    private Signer signer;
+    private GatewayState state;
+    private Outbox outbox;
+    private @Nullable Hash opening;
+    private boolean hasOpened;
+    private boolean insists;
+    private boolean sawAnotherWriter;
+
+    public Tenure(
+            Environment environment,
+            Signer signer,
+            Inbox inbox,
+            Nodes nodes,
+            Certificates certificates,
+            Floor floor,
+            Fitness fitness,
+            Queries queries,
+            ProvenBatches proven,
+            Listener listener) {
+        this.environment = environment;
+        this.domain = environment.genesis().domain(environment.scheme());
+        this.signer = signer;
+        this.inbox = inbox;
+        this.nodes = nodes;
+        this.certificates = certificates;
+        this.proven = proven;
+        this.listener = listener;
+        this.floor = floor;
+        this.fitness = fitness;
+        writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
+        chain = new BankChain(environment, queries, certificates.restartHeight(), this);
+        introduction = new Introduction(environment.settings(), writes.callers().untold());
+        outbox = new Outbox(environment, inbox, nodes, signer);
+        state = environment.settings().spare() ? SPARE : OPENING;
+    }
+
+    public GatewayState state() {
+        return state;
+    }
+
+    public BankChain chain() {
+        return chain;
+    }
+
+    public Outbox outbox() {
+        return outbox;
+    }
+
+    public PublicKey paymentKey() {
+        return signer.key();
+    }
+
+    public boolean isLive() {
+        return state != GatewayState.HALTED && state != GatewayState.STOPPED;
+    }
+
+    public Writes writes() {
+        return writes;
+    }
+
+    /// This life's, once it has been sent.
+    public @Nullable Hash opening() {
+        return opening;
+    }
+
+    /// Whether it leaves the writing to another gateway, if there is one.
+    public boolean seeksWriter() {
+        return state == SPARE || state == SUPERSEDED || (state == OPENING && opening == null && !insists);
+    }
+
+    public <T> T sign(BiFunction<SigningDomain, Signer, T> signing) {
+        return signing.apply(domain, signer);
+    }
+
+    /// Whether the ledger has shown another gateway's work, which this one has yet to fetch.
+    boolean mayBeSuperseded() {
+        return sawAnotherWriter;
+    }
+
+    /// A gateway that starts first gives the nodes a moment to tell it of any restart ceremony.
+    public boolean trustsIndex() {
+        return chain.isTrusted() && (certificates.height() > 0 || fitness.lacksQuorum());
+    }
+
+    public boolean mayAnswerFromIndex() {
+        return trustsIndex()
+                && (state == WRITING || mayShowThrough(chain.marker().height()));
+    }
+
+    /// Whether outcomes up to this height need wait for no [Introduction]. A gateway that may not sign could wait for
+    /// ever.
+    public boolean mayShowThrough(long height) {
+        if (!introduction.isNeeded() || fitness.barTo(signer.key()) != null) return true;
+        return height <= chain.knownHeight() && introduction.isMadeTo(chain.knownOpening());
+    }
+
+    /// The writer of this opening has answered a letter.
+    public void heardFrom(Hash writersOpening) {
+        writes.callers().untold().twinned(1);
+        introduction.madeTo(writersOpening);
+    }
+
+    /// Whether it has all that it needs to follow the chain's last writer.
+    public boolean canTakeOver() {
+        return chain.isNearlyCurrent() && !chain.isIndexStalled();
+    }
+
+    /// What this gateway knows of an id. The answer is null if that is nothing.
+    public Lookup find(long idHigh, long idLow, long asOf) {
+        return find(idHigh, idLow, asOf, mayAnswerFromIndex());
+    }
+
+    /// Whether it knows anything of an id, even if it may not show that yet.
+    public boolean knows(UUID id) {
+        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0, trustsIndex());
+        return found.answer() != null;
+    }
+
+    private Lookup find(long idHigh, long idLow, long asOf, boolean mayUseIndex) {
+        long handle = outbox.ids().find(idHigh, idLow);
+        if (handle != OpenIds.ABSENT) {
+            Parcel parcel = outbox.ids().parcel(handle);
+            int slot = outbox.ids().slot(handle);
+            return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
+        }
+        if (!mayUseIndex) return new Lookup(null, asOf);
+        try {
+            var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
+            if (entry != null)
+                return new Lookup(
+                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
+                        entry.kind(),
+                        asOf);
+        } catch (DamagedIndexException e) {
+            indexFailed(e);
+        }
+        return new Lookup(null, asOf);
+    }
+
+    /// Whether [#find] knows every id on the chain up to this head.
+    public boolean knowsAllUpTo(ChainHead head) {
+        return state == WRITING && (head.sequence() <= chain.length() || outbox.inFlight(head.batch()) != null);
+    }
+
+    /// Begins a new life. A writer does so too: its opening voids that of any takeover which was given up half done.
+    public void takeOver() {
+        if (!isLive()) return;
+        if (state != OPENING) enter(OPENING, true);
+        insists = true;
+        advanced();
+    }
+
+    /// Takes over from a writer that has failed, and says whether it was ready to.
+    public boolean succeed(Hash failedOpening) {
+        boolean isReady = canTakeOver() && chain.marker().head().opening().equals(failedOpening);
+        if (!isReady || nodes.areMembersConnecting() || fitness.barTo(signer.key()) != null) return false;
+        if (state != OPENING) enter(OPENING, false);
+        open();
+        return true;
+    }
+
+    /// A writer has answered, and takes this gateway's calls on a new line.
+    public void foundWriter() {
+        if (!seeksWriter()) return;
+        if (state == OPENING) enter(SPARE, false);
+        writes.readmitWaiting();
+    }
+
+    /// A writer begins a new life, which settles every batch of the old key. Its callers keep waiting.
+    public void useKey(Signer next) {
+        if (next.key().equals(signer.key())) return;
+        signer = next;
+        if (state == OPENING || state == WRITING) enter(OPENING, !seeksWriter());
+        if (isLive()) advanced();
+    }
+
+    public void end(GatewayState last) {
+        if (state == last || state == GatewayState.STOPPED) return;
+        enter(last, false);
+        writes.callers().leaveAllPending(Reasons.STOPPED);
+    }
+
+    /// A restart ceremony has ended an epoch at this height, and may have voided any result that this life holds.
+    public void restarted(long lastHeight) {
+        if (state == GatewayState.STOPPED) return;
+        proven.clear();
+        chain.restarted(lastHeight);
+        if (opening != null) enter(OPENING, state == OPENING && insists);
+    }
+
+    /// Starts afresh once a halt is lifted.
+    public void resume() {
+        if (state == GatewayState.HALTED) enter(environment.settings().spare() ? SPARE : OPENING, false);
+    }
+
+    public void tick() {
+        if (!isLive()) return;
+        outbox.running();
+        if (outbox.resendIfStalled()) chain.probe();
+        openIfReady();
+        // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
+        // They bring nothing that another gateway has written.
+        if (state != WRITING || outbox.oldest() == null || sawAnotherWriter) chain.catchUp();
+        outbox.ids().trim();
+        writes.tick();
+        fitness.tick(state, chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
+    }
+
+    /// These members have just connected, or joined the committee.
+    public void resendTo(Collection<Peer.Node> members) {
+        outbox.resendTo(members);
+        openIfReady();
+    }
+
+    /// Takes what a member claims is in a certified block.
+    void pushed(Certificate<Commit> certificate, List<BatchProof> proofs) {
+        take(Anchor.of(certificate), proofs, proof -> proof.isIn(certificate.statement()));
+    }
+
+    /// Takes results that are known to be in the anchor's commit.
+    public void confirmed(Anchor anchor, List<BatchProof> proofs) {
+        take(anchor, proofs, _ -> true);
+    }
+
+    private void take(Anchor anchor, List<BatchProof> proofs, Predicate<BatchProof> isIn) {
+        for (BatchProof proof : proofs) {
+            BatchResult result = proof.result();
+            if (!isLive() || result.sequence() <= chain.length() || !result.isApplied()) continue;
+            Parcel parcel = outbox.inFlight(result.batch());
+            boolean news = parcel == null ? result.sequence() > chain.knownLength() : parcel.result() == null;
+            if (!news || result.bank() != environment.bank() || !isIn.test(proof)) continue;
+            chain.sawLength(result.sequence());
+            floor.give(result.height());
+            if (parcel == null) {
+                sawAnotherWriter |= state == WRITING;
+                chain.probe();
+            } else {
+                proven.add(parcel.batch(), proof, anchor);
+                parcel.certified(new Link(parcel.batch(), result, proof.outcomes()), writes.callers());
+                land(anchor.certificate());
+            }
+        }
+        outbox.flush();
+    }
+
+    @Override
+    public boolean isOpening() {
+        return state == OPENING;
+    }
+
+    @Override
+    public void pulled(Link link, Certificate<Commit> certificate) {
+        if (!isLive()) return;
+        floor.give(link.result().height());
+        Parcel parcel = outbox.inFlight(link.batch().hash());
+        if (parcel != null) {
+            // Its pushes were missed, and so a takeover may have been.
+            writes.callers().untold().forgetIfTwinned();
+            parcel.certified(link, writes.callers());
+            land(certificate);
+            return;
+        }
+        Parcel earlier = retired.remove(link.batch().hash());
+        if (earlier != null) earlier.certified(link, writes.callers());
+        chain.append(link, certificate, false, () -> {});
+        boolean isOpening = link.batch().header().isOpening();
+        boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
+        // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
+        boolean isRivals = isOpening && earlier == null;
+        if (opening != null && isRivals) introduction.sawRival();
+        if (opening != null && isRivals && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
+        else if (oursApplied || (opening != null && isOpening)) enter(OPENING, true);
+    }
+
+    @Override
+    public void sawHead(ChainHead head) {
+        if (!hasOpened) introduction.sawLength(head.sequence());
+        if (state == WRITING && !chain.knownOpening().equals(opening)) introduction.sawRival();
+        sawAnotherWriter |= state == WRITING && !head.opening().equals(opening);
+    }
+
+    @Override
+    public void advanced() {
+        openIfReady();
+        listener.advanced();
+        outbox.flush();
+    }
+
+    @Override
+    public void diverged(@Nullable Certificate<Commit> ours, Certificate<Commit> theirs) {
+        if (!isLive()) return;
+        if (ours != null && certificates.epochs().isValid(ours)) listener.forked(ours, theirs);
+        else indexFailed(new DamagedIndexException("it holds a chain that the ledger does not", null));
+    }
+
+    @Override
+    public void indexFailed(Throwable cause) {
+        if (!isLive()) return;
+        if (!(cause instanceof DamagedIndexException)) {
+            listener.failed(cause);
+            return;
+        }
+        LOG.log(Level.WARNING, environment.bankName() + " rebuilds its index of ids: " + cause.getMessage());
+        chain.clear();
+        if (state == WRITING || state == OPENING) enter(OPENING, state == OPENING && insists);
+    }
+
+    /// Members take a bank whose batches reach only some of them for a cheat, so it waits for those still connecting.
+    private void openIfReady() {
+        if (state == OPENING && insists && opening == null && chain.isCurrent() && !nodes.areMembersConnecting())
+            open();
+    }
+
+    private void open() {
+        listener.opens();
+        hasOpened = true;
+        opening = outbox.open(chain.marker().head().opening());
+    }
+
+    /// Moves certified batches from the outbox to the chain, in order. Their callers have been answered already.
+    private void land(Certificate<Commit> certificate) {
+        Outbox life = outbox;
+        for (Parcel parcel = life.oldest(); parcel != null; parcel = life.oldest()) {
+            Link link = parcel.result();
+            if (link == null) return;
+            if (!chain.isNext(link.result())) {
+                chain.probe();
+                return;
+            }
+            Parcel landed = parcel;
+            life.landed();
+            fitness.looked(parcel.signedNanos());
+            chain.append(link, certificate, true, () -> indexed(life, landed));
+            if (link.batch().header().isOpening()) life.opened(chain.marker().head());
+        }
+    }
+
+    private void indexed(Outbox life, Parcel parcel) {
+        life.indexed(parcel);
+        if (!parcel.batch().hash().equals(opening)) return;
+        retired.clear();
+        introduction.madeTo(parcel.batch().hash());
+        state = WRITING;
+        listener.stateChanged();
+        writes.readmitWaiting();
+    }
+
+    private void giveWay(GatewayState next) {
+        enter(next, false);
+        retired.clear();
+        writes.readmitWaiting();
+    }
+
+    /// Ends the present life.
+    ///
+    /// @param insisting the next opens whether or not another gateway writes
+    private void enter(GatewayState next, boolean insisting) {
+        listener.lifeEnded();
+        insists = insisting;
+        retired.putAll(outbox.abandon());
+        outbox = new Outbox(environment, inbox, nodes, signer);
+        writes.lifeEnded();
+        sawAnotherWriter = false;
+        opening = null;
+        state = next;
+        listener.stateChanged();
+    }
+}

@@ -1,0 +1,63 @@
+package meridian.client.core.write;
+
+import java.util.function.LongSupplier;
+import meridian.client.Basis;
+import meridian.protocol.message.ClientMessage.Subscribe;
+
+/// Which of a member's later statements on a block this gateway wants at once. The others wait a few milliseconds to
+/// share a frame, which saves a busy gateway two frames in three. A quiet one has nothing to save, and wants them all.
+public final class Wishes {
+    private static final long MEMORY_NANOS = 1_000_000_000;
+
+    /// In that time. With fewer, a statement would seldom meet another frame.
+    private static final int BUSY_BATCHES = 50;
+
+    private final LongSupplier clockNanos;
+    private long lockedNanos;
+    private long commitsNanos;
+    private long countedNanos;
+    private long countedBatches;
+    private boolean isBusy;
+    private Subscribe sent = new Subscribe(0);
+
+    Wishes(LongSupplier clockNanos) {
+        this.clockNanos = clockNanos;
+        countedNanos = clockNanos.getAsLong();
+        lockedNanos = commitsNanos = countedNanos - MEMORY_NANOS;
+    }
+
+    /// Somebody waits for this certificate, or has had to.
+    public void needed(Basis basis) {
+        if (basis == Basis.LOCKED) lockedNanos = clockNanos.getAsLong();
+        if (basis == Basis.COMMIT) commitsNanos = clockNanos.getAsLong();
+    }
+
+    /// Takes the length of the bank's chain.
+    public void tick(long batches) {
+        long now = clockNanos.getAsLong();
+        if (now - countedNanos < MEMORY_NANOS) return;
+        isBusy = batches - countedBatches >= BUSY_BATCHES;
+        countedBatches = batches;
+        countedNanos = now;
+    }
+
+    /// Whether it wants more than it last said.
+    public boolean haveGrown() {
+        return (!sent.awaitsLocked() && wants(lockedNanos)) || (!sent.awaitsCommits() && wants(commitsNanos));
+    }
+
+    /// For all members.
+    public Subscribe renew(long epoch) {
+        sent = new Subscribe(epoch, wants(lockedNanos), wants(commitsNanos));
+        return sent;
+    }
+
+    /// For some, so that all are told the same.
+    public Subscribe repeat(long epoch) {
+        return new Subscribe(epoch, sent.awaitsLocked(), sent.awaitsCommits());
+    }
+
+    private boolean wants(long neededNanos) {
+        return !isBusy || clockNanos.getAsLong() - neededNanos < MEMORY_NANOS;
+    }
+}

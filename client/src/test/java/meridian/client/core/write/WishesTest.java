@@ -1,0 +1,40 @@
+package meridian.client.core.write;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import meridian.client.Basis;
+import meridian.protocol.message.ClientMessage.Subscribe;
+import org.junit.jupiter.api.Test;
+
+class WishesTest {
+    private long nowNanos;
+    private final Wishes wishes = new Wishes(() -> nowNanos);
+
+    @Test
+    void aQuietGatewayWantsEveryStatementAtOnce() {
+        passSecond(10);
+        assertEquals(new Subscribe(1, true, true), wishes.renew(1));
+    }
+
+    @Test
+    void aBusyGatewayWantsOnlyWhatItsCallersHaveLatelyNeeded() {
+        passSecond(150);
+        wishes.needed(Basis.VOTED);
+        assertEquals(new Subscribe(1, false, false), wishes.renew(1));
+
+        wishes.needed(Basis.LOCKED);
+        assertTrue(wishes.haveGrown());
+        assertEquals(new Subscribe(1, true, false), wishes.renew(1));
+        assertFalse(wishes.haveGrown());
+
+        passSecond(300);
+        assertEquals(new Subscribe(1, false, false), wishes.renew(1));
+    }
+
+    private void passSecond(long batches) {
+        nowNanos += 1_000_000_000;
+        wishes.tick(batches);
+    }
+}
