@@ -103,13 +103,13 @@ public record Alarm(Code code, String detail) {
         RulesVersion rules = now.state().rules();
         int version = rules.at(now.executed().height());
         if (version < RulesVersion.KNOWN) {
+            String risk = version == 1 ? "a few banks can exhaust the nodes" : "a pacs.008 can be paid twice";
             String next = rules.version() > version
                     ? "version " + rules.version() + " begins at height " + rules.fromHeight()
-                    : "switch with 'meridian propose rules " + RulesVersion.KNOWN + " HEIGHT'";
+                    : "switch with 'meridian propose rules " + RulesVersion.KNOWN + "'";
             alarms.add(new Alarm(
                     Code.OLD_RULES,
-                    "the ledger is on version " + version + " of the rules, under which a few banks can exhaust the"
-                            + " nodes; " + next));
+                    "the ledger is on version " + version + " of the rules, under which " + risk + "; " + next));
         }
         return alarms;
     }

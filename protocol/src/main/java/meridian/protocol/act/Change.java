@@ -2,8 +2,11 @@ package meridian.protocol.act;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.List;
 import java.util.stream.Collectors;
+import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.json.Json;
@@ -31,7 +34,11 @@ public sealed interface Change extends Writable {
             .with(10, ReplaceNodeKey.class, in -> new ReplaceNodeKey(Names.read(in), ProvenKey.read(in)))
             .with(11, MoveNode.class, in -> new MoveNode(Names.read(in), Address.read(in)))
             .with(12, RestNode.class, in -> new RestNode(Names.read(in), in.bool()))
-            .with(13, LocateNode.class, in -> new LocateNode(Names.read(in), Location.read(in)));
+            .with(13, LocateNode.class, in -> new LocateNode(Names.read(in), Location.read(in)))
+            .with(
+                    14,
+                    RegisterAgents.class,
+                    in -> new RegisterAgents(in.list(RegisterAgents.MAX_BYTES, AgentEntry::read)));
 
     enum KeyKind {
         PAYMENT,
@@ -252,6 +259,40 @@ public sealed interface Change extends Writable {
         @Override
         public void write(Writer out) {
             out.text(node).put(location);
+        }
+    }
+
+    /// Appends to the register of agents, from version 3 of the rules. [AgentPlan] makes these from a table.
+    record RegisterAgents(List<AgentEntry> entries) implements Change {
+        /// Of the entries, which leaves an act room for its approvals. That is about 2,000 of them.
+        public static final int MAX_BYTES = 48 << 10;
+
+        private static final int SPELLED_OUT = 3;
+
+        public RegisterAgents {
+            entries = List.copyOf(entries);
+            require(!entries.isEmpty(), "there is no agent to register");
+            require(bytesOf(entries) <= MAX_BYTES, "too many agents for one proposal");
+        }
+
+        public static int bytesOf(List<AgentEntry> entries) {
+            return entries.stream().mapToInt(entry -> entry.encoded().length).sum();
+        }
+
+        @Override
+        public String describe() {
+            String first = entries.stream()
+                    .limit(SPELLED_OUT)
+                    .map(AgentEntry::describe)
+                    .collect(Collectors.joining(", "));
+            int more = entries.size() - SPELLED_OUT;
+            return "assign " + first + (more > 0 ? " and " + more + " more" : "") + " (list "
+                    + Sha256.of("agent-entries/1", this) + ")";
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.list(entries);
         }
     }
 

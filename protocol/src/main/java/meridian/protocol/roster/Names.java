@@ -38,8 +38,12 @@ public final class Names {
                 "a node's name is a letter and up to 63 letters, digits, '_', '.' or '-'");
     }
 
+    public static boolean isBic(String bic) {
+        return BIC.matcher(bic).matches();
+    }
+
     public static void checkBic(@Nullable String bic) {
-        require(bic == null || BIC.matcher(bic).matches(), "a BIC has 8 or 11 capitals and digits");
+        require(bic == null || isBic(bic), "a BIC has 8 or 11 capitals and digits");
     }
 
     /// A BIC of 8 characters is short for one that ends in `XXX`.

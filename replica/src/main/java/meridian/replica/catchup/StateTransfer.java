@@ -108,6 +108,7 @@ final class StateTransfer {
                 return;
             }
             abandon();
+            context.follower().aboutToStore(manifest);
             begin(manifest, store.begin(Draft.FETCHED, head));
         } catch (MalformedException e) {
             shunned.forLie(from, e);

@@ -60,6 +60,7 @@ public final class Follower implements Part {
     private final Recovery recovery;
     private final FirstLoad firstLoad;
     private final Departure departure;
+    private final FormatMark formatMark;
     private volatile boolean defersSnapshots;
     private boolean rehearses;
 
@@ -82,6 +83,8 @@ public final class Follower implements Part {
         this.name = name;
         this.settings = settings;
         loop = platform.loop("execution");
+        formatMark = new FormatMark(platform);
+        listeners.add(formatMark);
         epochs = new AtomicReference<>(EpochChain.of(genesis, scheme));
         blocks = new BlockStore(platform, settings.storage(), this::onDurable);
         departure = new Departure(platform, blocks);
@@ -294,6 +297,11 @@ public final class Follower implements Part {
                 head.anchor().isLinked() && head.anchor().commit().equals(manifest.commit()),
                 "a snapshot's certificate is another's");
         return manifest;
+    }
+
+    /// Call before storing a certified state that came from a peer.
+    public void aboutToStore(Manifest manifest) {
+        formatMark.cover(manifest.membership());
     }
 
     /// Every committee that this node knows of, which may be more than it has executed.

@@ -277,6 +277,7 @@ public final class Ledger {
     private boolean leavesMembershipAlone(BlockHeader block) {
         return block.acts().isEmpty()
                 && !block.followsVersionOne()
+                && !membership().switchesAt(block.height())
                 && membership().rules().at(block.height()) <= RulesVersion.KNOWN;
     }
 

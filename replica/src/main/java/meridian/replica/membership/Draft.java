@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
+import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.SigningDomain;
@@ -25,10 +26,21 @@ final class Draft {
     Deadlines allowances;
     Deadlines executed;
     RulesVersion rules;
+    /// Null until the state has the new forms.
+    @Nullable
+    AgentRecords agents;
 
     private final List<Enactment> enactments;
 
-    Draft(SigningDomain domain, Roster roster, MembershipRecords records, Moment now, long view, int proposer) {
+    Draft(
+            SigningDomain domain,
+            Roster roster,
+            MembershipRecords records,
+            @Nullable AgentRecords agents,
+            Moment now,
+            long view,
+            int proposer) {
+        this.agents = agents;
         this.proposer = proposer;
         this.domain = domain;
         this.now = now;
@@ -44,7 +56,7 @@ final class Draft {
     /// For trying a rule without its effect.
     Draft copy() {
         var records = new MembershipRecords(answerable, allowances, executed, rules, enactments);
-        return new Draft(domain, roster, records, now, view, proposer);
+        return new Draft(domain, roster, records, agents, now, view, proposer);
     }
 
     void spend(String allowance, int burst, long refillTicks) {
@@ -94,11 +106,12 @@ final class Draft {
     MembershipState enact(Enactment.@Nullable Deed deed) {
         if (deed == null)
             return new MembershipState(
-                    domain, roster, new MembershipRecords(answerable, allowances, executed, rules, enactments));
+                    domain, roster, new MembershipRecords(answerable, allowances, executed, rules, enactments), agents);
         var latest = Stream.concat(enactments.stream(), Stream.of(new Enactment(now, deed)))
                 .skip(Math.max(0, enactments.size() + 1 - MembershipRecords.MAX_ENACTMENTS))
                 .toList();
         var records = new MembershipRecords(answerable, allowances, executed, rules, latest);
-        return new MembershipState(domain, roster, hasVersion2() ? records.bounded(roster.committee()) : records);
+        return new MembershipState(
+                domain, roster, hasVersion2() ? records.bounded(roster.committee()) : records, agents);
     }
 }

@@ -57,7 +57,7 @@ final class GovernanceRules {
     /// Earlier releases made no such check, and their blocks must replay as they ran. But none of those comes after a
     /// block that has made it, so from then on an old header is no way round it.
     private static void checkNames(Draft draft, Change.OfDescription described, int headerVersion) {
-        if (headerVersion < 3 && !draft.allowances.has(OWN_NAMES_MARK)) return;
+        if (headerVersion < 3 && draft.agents == null && !draft.allowances.has(OWN_NAMES_MARK)) return;
         described.bank().requireOwnNames(draft.roster);
         draft.allowances = draft.allowances.with(OWN_NAMES_MARK, Long.MAX_VALUE, draft.now.ticks());
     }
@@ -122,12 +122,17 @@ final class GovernanceRules {
                 roster.with(roster.requireNode(node).withResting(resting));
             case Change.LocateNode(var node, var location) ->
                 roster.with(roster.requireNode(node).withLocation(location));
+            case Change.RegisterAgents agents -> {
+                AgentRules.register(draft, agents);
+                yield roster;
+            }
         };
     }
 
     private static Roster withBank(Draft draft, Roster roster, BankDescription bank, int index) {
         bank.toBank(index).keys().forEach(key -> requireNew(draft, key));
         Roster grown = roster.with(bank.toBank(index));
+        AgentRules.admit(draft, grown.bank(index));
         for (NodeDescription node : bank.nodes()) grown = withNode(draft, grown, node, index);
         return grown;
     }

@@ -6,12 +6,18 @@ import java.util.EnumSet;
 import java.util.Set;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.roster.Parameter;
 
 /// A lying leader can have any bytes ordered as an act, and a release refuses those that it cannot read. They must
-/// stay refused in its blocks once a later release can read them, or the replay would differ. So a new act, or a new
-/// form of one, needs a new version of the header.
+/// stay refused in its blocks once a later release can read them, or the replay would differ. Up to version 2 of the
+/// rules the header's version tells which release judged a block. Under version 3 every act is known, since no earlier
+/// release executes such a block.
+///
+/// The switches here list every act and change, so that a new one cannot be left out: give it [#AFTER_THE_SWITCH].
 final class KnownActs {
+    private static final int AFTER_THE_SWITCH = BlockHeader.LATEST_VERSION + 1;
+
     private static final Set<Parameter> FIRST_PARAMETERS = EnumSet.of(
             Parameter.SILENCE_MILLIS,
             Parameter.ABSENCE_MILLIS,
@@ -25,26 +31,36 @@ final class KnownActs {
     /// The first release executed only version 1 of the rules, so a later one has judged a block under any other.
     static void requireKnown(Act act, int headerVersion, int rulesVersion) {
         int release = headerVersion == 1 && rulesVersion > 1 ? 2 : headerVersion;
-        require(firstVersionOf(act) <= release, "the act is newer than its block");
+        int first = firstVersionOf(act);
+        require(first != AFTER_THE_SWITCH, "that waits until the ledger has switched to version 3 of the rules");
+        require(first <= release, "the act is newer than its block");
     }
 
     private static int firstVersionOf(Act act) {
         return switch (act) {
             case Act.Swap _, Act.NewVotingKey _, Act.Restart _ -> 1;
             case Act.Conviction conviction -> conviction.proof().version();
-            case Act.Governance governance when governance.proposal().needsOwnNames() -> 3;
-            case Act.Governance governance ->
-                isOfFirstRelease(governance.proposal().change()) ? 1 : 2;
+            case Act.Governance(var proposal, var _) ->
+                Math.max(firstVersionOf(proposal.change()), proposal.needsOwnNames() ? 3 : 1);
             case Act.DatedVotingKey _, Act.Standstill _, Act.Reprieve _, Act.Safeguard _ -> 3;
         };
     }
 
-    private static boolean isOfFirstRelease(Change change) {
+    private static int firstVersionOf(Change change) {
         return switch (change) {
-            case Change.AddKey added -> added.kind() != Change.KeyKind.TREASURY;
-            case Change.OfDescription described -> described.bank().treasuryKey() == null;
-            case Change.SetParameter set -> FIRST_PARAMETERS.contains(set.parameter());
-            default -> true;
+            case Change.AddKey added -> added.kind() != Change.KeyKind.TREASURY ? 1 : 2;
+            case Change.OfDescription described -> described.bank().treasuryKey() == null ? 1 : 2;
+            case Change.SetParameter set -> FIRST_PARAMETERS.contains(set.parameter()) ? 1 : 2;
+            case Change.SuspendBank _,
+                    Change.AddNode _,
+                    Change.RemoveNode _,
+                    Change.SwitchRules _,
+                    Change.RevokeKey _,
+                    Change.ReplaceNodeKey _,
+                    Change.MoveNode _,
+                    Change.RestNode _,
+                    Change.LocateNode _ -> 1;
+            case Change.RegisterAgents _ -> AFTER_THE_SWITCH;
         };
     }
 }

@@ -5,6 +5,9 @@ import java.util.Optional;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
+import meridian.protocol.agent.AgentRecords;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
@@ -12,6 +15,7 @@ import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
@@ -26,19 +30,44 @@ public final class MembershipState implements Writable {
     private final SigningDomain domain;
     private final Roster roster;
     private final MembershipRecords records;
+    private final @Nullable AgentRecords agents;
+    private final Hash otherRecordsHash;
     private final Hash recordsHash;
     private final Hash hash;
 
-    MembershipState(SigningDomain domain, Roster roster, MembershipRecords records) {
+    /// @param agents null exactly as long as the rules lack the new forms
+    MembershipState(SigningDomain domain, Roster roster, MembershipRecords records, @Nullable AgentRecords agents) {
         this.domain = domain;
         this.roster = roster;
         this.records = records;
-        this.recordsHash = Sha256.of("membership-records/1", records);
+        this.agents = agents;
+        this.otherRecordsHash = Sha256.of("membership-records/1", records);
+        this.recordsHash = agents == null ? otherRecordsHash : agents.hashWith(otherRecordsHash);
         this.hash = roster.hashWith(recordsHash);
     }
 
     public static MembershipState of(Genesis genesis, SignatureScheme scheme) {
-        return new MembershipState(genesis.domain(scheme), genesis.roster(), MembershipRecords.founding(genesis));
+        var records = MembershipRecords.founding(genesis);
+        AgentRecords agents = records.rules().hasNewForms()
+                ? new AgentRecords(CutOver.NONE, AgentRegister.founding(genesis.roster()))
+                : null;
+        return new MembershipState(genesis.domain(scheme), genesis.roster(), records, agents);
+    }
+
+    /// The gate: whether the ledger has switched to the [NewForms]. Until then a node sends and stores only what the
+    /// release before can read. It turns true with the last block of an epoch.
+    public boolean hasNewForms() {
+        return agents != null;
+    }
+
+    /// Whether the block at this height, on this state, is the first with the new forms.
+    public boolean switchesAt(long height) {
+        return !hasNewForms() && NewForms.holdUnder(rules().at(height));
+    }
+
+    /// Null until the state [#hasNewForms].
+    public @Nullable AgentRecords agents() {
+        return agents;
     }
 
     /// The state after a block's acts, which is this very instance if none took effect. An act that is refused
@@ -47,15 +76,30 @@ public final class MembershipState implements Writable {
     /// @throws RulesVersion.UnknownException if this build cannot execute that height
     public MembershipState apply(BlockHeader block) {
         records.rules().requireKnownAt(block.height());
-        MembershipState state = this;
+        boolean switches = switchesAt(block.height());
+        MembershipState state = switches ? switched(new Moment(block.height(), block.timeMillis())) : this;
         for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block, block.version());
-        return block.followsVersionOne() ? state.withEpochEndedBy(block) : state;
+        return switches || block.followsVersionOne() ? state.withEpochEndedBy(block) : state;
+    }
+
+    /// The switch happens in the first block that an earlier release refuses to execute, and not in the one before. So
+    /// whatever that release has signed, this one would have signed too.
+    private MembershipState switched(Moment now) {
+        var begun = new MembershipRecords(
+                records.answerable(),
+                records.allowances(),
+                records.executed(),
+                rules().begunAt(now.height()),
+                enactments());
+        var cutOver = new CutOver(now.height(), now.timeMillis());
+        return new MembershipState(domain, roster, begun, new AgentRecords(cutOver, AgentRegister.founding(roster)));
     }
 
     /// A block of release 1.0.0 that was under way at an upgrade to 2.0.0 was run by the latter, which read more acts.
     /// This gives that result, or null for a block of any other kind.
     public @Nullable MembershipState applyAsSecondRelease(BlockHeader block) {
-        if (block.version() > 1 || block.acts().isEmpty()) return null;
+        if (block.version() > 1 || block.acts().isEmpty() || NewForms.holdUnder(rules().at(block.height())))
+            return null;
         MembershipState state = this;
         for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block, 2);
         return state;
@@ -64,8 +108,14 @@ public final class MembershipState implements Writable {
     private MembershipState withEpochEndedBy(BlockHeader block) {
         Committee committee = roster.committee();
         if (committee.epoch() > block.epoch()) return this;
-        Committee next = committee.renewed(block.descent().proposer(), block.height() + 1);
-        return new MembershipState(domain, roster.with(List.of(), next), records);
+        Committee next = committee.renewed(proposerOf(block), block.height() + 1);
+        return new MembershipState(domain, roster.with(List.of(), next), records, agents);
+    }
+
+    private int proposerOf(BlockHeader block) {
+        return block.version() == 1
+                ? roster.committee().leaderSeat(block.view())
+                : block.descent().proposer();
     }
 
     /// Why a block at that moment would refuse the act, or nothing if it would take effect.
@@ -144,20 +194,21 @@ public final class MembershipState implements Writable {
     }
 
     public static MembershipState read(Reader in, SigningDomain domain) {
-        return new MembershipState(domain, Roster.read(in), MembershipRecords.read(in));
+        Roster roster = Roster.read(in);
+        var records = MembershipRecords.read(in);
+        return new MembershipState(
+                domain, roster, records, records.rules().hasNewForms() ? AgentRecords.read(in) : null);
     }
 
     @Override
     public void write(Writer out) {
         out.put(roster).put(records);
+        if (agents != null) out.put(agents);
     }
 
     private MembershipState afterOrUnchanged(Bytes act, BlockHeader block, int headerVersion) {
-        int proposer = block.version() == 1
-                ? roster.committee().leaderSeat(block.view())
-                : block.descent().proposer();
         var now = new Moment(block.height(), block.timeMillis());
-        return afterOrUnchanged(act, draft(now, block.view(), proposer), headerVersion);
+        return afterOrUnchanged(act, draft(now, block.view(), proposerOf(block)), headerVersion);
     }
 
     private MembershipState afterOrUnchanged(Bytes act, Draft draft, int headerVersion) {
@@ -169,13 +220,13 @@ public final class MembershipState implements Writable {
     }
 
     private Draft draft(Moment now, long view, int proposer) {
-        return new Draft(domain, roster, records, now, view, proposer);
+        return new Draft(domain, roster, records, agents, now, view, proposer);
     }
 
     /// Refills, notices and reprieves change no roster, and are left out of the list of acts.
     private Enactment.@Nullable Deed judged(Draft draft, Bytes bytes, int headerVersion) {
         Act act = Act.fromBytes(bytes);
-        KnownActs.requireKnown(act, headerVersion, rules().at(draft.now.height()));
+        if (!hasNewForms()) KnownActs.requireKnown(act, headerVersion, rules().at(draft.now.height()));
         return switch (act) {
             case Act.Swap swap -> SeatRules.swap(draft, swap);
             case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());

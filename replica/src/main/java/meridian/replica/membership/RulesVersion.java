@@ -4,6 +4,7 @@ import static meridian.protocol.wire.MalformedException.require;
 
 import meridian.protocol.act.Change;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -27,6 +28,15 @@ public record RulesVersion(int before, int version, long fromHeight) implements 
 
     public int at(long height) {
         return height >= fromHeight ? version : before;
+    }
+
+    /// Whether a state with these rules has the [NewForms]. Their first block sets `before`, by [#begunAt].
+    boolean hasNewForms() {
+        return NewForms.holdUnder(before);
+    }
+
+    RulesVersion begunAt(long height) {
+        return new RulesVersion(at(height), version, fromHeight);
     }
 
     void requireKnownAt(long height) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /// No BIC or name stands for two banks, even if each proposal was sound when the banks approved it.
 class BanksOwnNamesTest {
-    private final Consortium ledger = new Consortium(1);
+    private final Consortium ledger = new Consortium(1).underVersion(2);
 
     @BeforeEach
     void admitFir() {

@@ -80,20 +80,27 @@ public final class Consortium {
 
     /// Puts the ledger under version 1 of the rules, as one that the first release founded.
     Consortium underVersion1() {
+        return underVersion(1);
+    }
+
+    Consortium underVersion(int rules) {
         return remembering(new MembershipRecords(
-                roster().committee().members(), Deadlines.NONE, Deadlines.NONE, new RulesVersion(1, 1, 0), List.of()));
+                roster().committee().members(),
+                Deadlines.NONE,
+                Deadlines.NONE,
+                new RulesVersion(rules, rules, 0),
+                List.of()));
     }
 
     Consortium remembering(MembershipRecords records) {
-        state = new MembershipState(domain, roster(), records);
+        state = new MembershipState(domain, roster(), records, records.rules().hasNewForms() ? state.agents() : null);
         return this;
     }
 
     MembershipRecords records() {
-        return Reader.decode(state.encoded(), in -> {
-            Roster.read(in);
-            return MembershipRecords.read(in);
-        });
+        var in = new Reader(state.encoded());
+        Roster.read(in);
+        return MembershipRecords.read(in);
     }
 
     /// Has the node take a new voting key, which it then attests with.

@@ -170,7 +170,11 @@ public final class Workbench {
 
     /// Executes the last block under the present rules, in which the banks switch to the latest.
     public void switchRules() {
-        govern(new Change.SwitchRules(Genesis.LATEST_RULES, ledger.height() + 2));
+        switchRules(Genesis.LATEST_RULES);
+    }
+
+    public void switchRules(int version) {
+        govern(new Change.SwitchRules(version, ledger.height() + 2));
     }
 
     /// A second ledger from a snapshot of this one, as a node that restarts has it.

@@ -233,7 +233,7 @@ class SpeculationTest {
                     ? eager.executeAndKeep(block)
                     : random.nextBoolean() ? eager.execute(block) : eager.replay(block, expected.commit());
             if (keeps) eager.forgetBelow(block.height() - 1 - random.nextInt(6));
-            if (keeps && block.header().acts().isEmpty() && block.height() > 1)
+            if (keeps && block.header().acts().isEmpty() && !expected.commit().endsEpoch() && block.height() > 1)
                 assertTrue(eager.keeps(block.height() - 1));
             assertEquals(expected.results(), actual.results());
             assertEquals(expected.bound(), actual.bound());

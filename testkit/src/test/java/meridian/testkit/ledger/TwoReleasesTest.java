@@ -98,7 +98,7 @@ class TwoReleasesTest {
     /// Liars can still have a view inherit a block with the header of an earlier release.
     @Test
     void anOldHeaderAdmitsNoBankThatThisReleaseProposed() {
-        bench.switchRules();
+        bench.switchRules(2);
         bench.ledger().execute(inAnOldHeader(List.of(admissionOf("Fir", "FIRBDEFF", true))));
 
         assertNull(bench.ledger().roster().bankNamed("Fir"));
@@ -107,7 +107,7 @@ class TwoReleasesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noHeaderAdmitsASecondBankWithOneBic(boolean isMarked) {
-        bench.switchRules();
+        bench.switchRules(2);
         Bytes second = admissionOf("Elm", "FIRBDEFF", isMarked);
         bench.ledger().execute(bench.block(List.of(), List.of(admissionOf("Fir", "FIRBDEFF", isMarked))));
         bench.ledger().execute(inAnOldHeader(List.of(second)));

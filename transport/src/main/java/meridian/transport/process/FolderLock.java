@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import meridian.protocol.genesis.NewForms;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a second process out of a data folder. The operating system releases it however the holder ends.
@@ -17,13 +18,13 @@ public final class FolderLock implements AutoCloseable {
     /// The lock's file, inside the folder. It is always empty.
     public static final String FILE_NAME = "lock";
 
-    /// The empty file that marks a folder which this release has written to.
+    /// The empty file that marks a folder which release 3.0.0, or a later one, has written to.
     public static final String FORMAT = "format-3";
 
     /// The empty file that marks a folder which a restore has not finished filling.
     public static final String UNFINISHED_RESTORE = "restore-unfinished";
 
-    private static final Set<String> KNOWN_FORMATS = Set.of("format-1", "format-2", FORMAT);
+    private static final Set<String> KNOWN_FORMATS = Set.of("format-1", "format-2", FORMAT, NewForms.FOLDER_MARK);
 
     /// Closing any channel to a file drops the process's lock on it, so a second attempt from this JVM must be
     /// refused before it opens one.
@@ -98,16 +99,27 @@ public final class FolderLock implements AutoCloseable {
         }
     }
 
-    /// Keeps older releases out of the folder for good. Call it before writing anything that they could not read.
+    /// Keeps releases before 3.0.0 out of the folder for good. Call it before writing anything.
     public FolderLock upgraded() {
-        try (var marker = FileChannel.open(file.resolveSibling(FORMAT), CREATE, WRITE);
-                var folder = FileChannel.open(file.getParent())) {
-            marker.force(true);
-            folder.force(true);
+        try {
+            mark(FORMAT);
             return this;
         } catch (IOException e) {
             close();
             throw new StartupException("bad_data_folder", "cannot use " + file.getParent() + ": " + e);
+        }
+    }
+
+    /// Keeps every earlier release out for good. Call it once the ledger has the [NewForms], before writing any.
+    public void switched() throws IOException {
+        mark(NewForms.FOLDER_MARK);
+    }
+
+    private void mark(String format) throws IOException {
+        try (var marker = FileChannel.open(file.resolveSibling(format), CREATE, WRITE);
+                var folder = FileChannel.open(file.getParent())) {
+            marker.force(true);
+            folder.force(true);
         }
     }
 
@@ -119,7 +131,8 @@ public final class FolderLock implements AutoCloseable {
                 if (KNOWN_FORMATS.contains(marker.getFileName().toString())) continue;
                 throw new StartupException(
                         "newer_data",
-                        folder + " has " + marker.getFileName() + ", and this release reads up to " + FORMAT);
+                        folder + " has " + marker.getFileName() + ", and this release reads up to "
+                                + NewForms.FOLDER_MARK);
             }
         }
     }

@@ -1,0 +1,23 @@
+package meridian.protocol.agent;
+
+import java.time.LocalDate;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
+import org.jspecify.annotations.Nullable;
+
+/// What a gateway has proof of about agents.
+///
+/// @param cutOver null until the ledger has switched. The register then holds only what the genesis says
+/// @param timeMillis the ledger time of the state that held this register, or 0 if only the genesis shows it
+public record AgentView(AgentRegister register, @Nullable CutOver cutOver, long timeMillis) {
+    /// What is known before any node has answered.
+    public static AgentView of(Genesis genesis) {
+        boolean isNew = NewForms.holdUnder(genesis.rulesVersion());
+        return new AgentView(AgentRegister.founding(genesis.roster()), isNew ? CutOver.NONE : null, 0);
+    }
+
+    /// The last settlement date on which no later register can name another bank than this one does.
+    public LocalDate lastDay() {
+        return AgentRegister.firstDayWithNotice(timeMillis).minusDays(1);
+    }
+}

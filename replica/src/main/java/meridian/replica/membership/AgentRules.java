@@ -1,0 +1,72 @@
+package meridian.replica.membership;
+
+import static meridian.protocol.wire.MalformedException.require;
+
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import meridian.protocol.act.Change;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRecords;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.wire.MalformedException;
+
+/// What may be entered in the register of agents. No entry may give a date to another bank while a gateway can still
+/// settle that date by a register without the entry.
+final class AgentRules {
+    /// Proposals leave this much free, for the banks that are admitted later.
+    private static final int SPARE_ENTRIES = 4096;
+
+    private static final int SPARE_BYTES = 256 << 10;
+
+    private AgentRules() {}
+
+    static void register(Draft draft, Change.RegisterAgents change) {
+        AgentRecords agents = draft.agents;
+        if (agents == null) throw new MalformedException("agents are registered only from version 3 of the rules");
+        AgentRegister before = agents.register();
+        var owners = new HashMap<AgentKey, String>();
+        for (Bank bank : draft.roster.banks()) AgentKey.ownOf(bank).forEach(key -> owners.put(key, bank.name()));
+        // No gateway has seen any register before the cut-over's block has ended.
+        boolean isUnseen = agents.cutOver().height() == draft.now.height();
+        LocalDate noticed = AgentRegister.firstDayWithNotice(draft.now.timeMillis());
+        for (AgentEntry entry : change.entries()) {
+            AgentKey key = entry.key();
+            if (entry.bank() != null) draft.roster.requireBank(entry.bank());
+            if (owners.containsKey(key) || key.id().startsWith(AgentKey.NAMED))
+                throw new MalformedException(key + " names a bank of the ledger, and never moves");
+            boolean isMove = isUnseen ? !before.entriesOf(key).isEmpty() : before.needsNotice(key);
+            if (isMove && entry.firstDay().isBefore(noticed))
+                throw new MalformedException(key + " already has a bank, so it can move only from " + noticed + " on");
+        }
+        AgentRegister after = before.with(change.entries());
+        require(
+                after.entries().size() <= AgentRegister.MAX_ENTRIES - SPARE_ENTRIES
+                        && after.sizeBytes() <= AgentRegister.MAX_BYTES - SPARE_BYTES,
+                "the register of agents is full");
+        draft.agents = agents.with(after);
+    }
+
+    /// Gives a bank that is admitted or readmitted its own keys, with notice where another may have had them.
+    static void admit(Draft draft, Bank bank) {
+        AgentRecords agents = draft.agents;
+        if (agents == null) return;
+        AgentRegister register = agents.register();
+        LocalDate noticed = AgentRegister.firstDayWithNotice(draft.now.timeMillis());
+        var entries = new ArrayList<AgentEntry>();
+        for (AgentKey key : AgentKey.ownOf(bank)) {
+            List<AgentEntry> earlier = register.entriesOf(key);
+            if (!earlier.isEmpty()
+                    && earlier.stream().allMatch(entry -> bank.name().equals(entry.bank()))) continue;
+            entries.add(new AgentEntry(key, register.needsNotice(key) ? noticed : AgentEntry.EARLIEST, bank.name()));
+            // A move that is entered for a later day is overruled too.
+            for (AgentEntry entry : earlier) {
+                if (entry.firstDay().isAfter(noticed)) entries.add(new AgentEntry(key, entry.firstDay(), bank.name()));
+            }
+        }
+        draft.agents = agents.with(register.with(entries));
+    }
+}
