@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -40,12 +41,12 @@ class LimitsOfOneBankTest {
 
         promise(() -> {
             Answer again = consortium
-                    .within(ofSeconds(120))
+                    .within(ofMinutes(2))
                     .awaitCertificate(bank.submit(oldest))
                     .answer();
             assertEquals(height, again.height());
             assertTrue(again.replayed());
-            consortium.within(ofSeconds(120)).await("the rebuilt index", bank.gateway()::isServing);
+            consortium.within(ofMinutes(2)).await("the rebuilt index", bank.gateway()::isServing);
             Plots.assertServes(consortium);
         });
     }
