@@ -31,6 +31,7 @@ final class Exchange {
     private int bodyBytes;
     private int room;
     private final AtomicLong charged = new AtomicLong();
+    private final CompletableFuture<Response> answer = new CompletableFuture<>();
     private @Nullable CompletionStage<Response> work;
     private volatile @Nullable Semaphore turn;
 
@@ -106,10 +107,23 @@ final class Exchange {
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
-        CompletionStage<Response> answer = run(channel, patience, onStarted);
+        work = run(channel, patience, onStarted);
+        work.whenComplete((response, failure) -> {
+            if (failure != null) answer.completeExceptionally(failure);
+            else if (!answer.complete(response)) Overdue.discard(response, channel);
+        });
         TimeLimit limit = request.timeLimit();
-        work = answer;
-        return limit == null ? answer : Overdue.watch(answer, limit, channel);
+        if (limit != null && !answer.isDone()) Overdue.watch(answer, limit, channel);
+        return answer;
+    }
+
+    boolean isRead() {
+        return request.method().equals("GET") || request.method().equals("HEAD");
+    }
+
+    /// Answers in place of a handler that has not, and leaves that to run on.
+    void giveUp(HttpError instead) {
+        answer.completeExceptionally(instead);
     }
 
     private CompletionStage<Response> run(Channel channel, Duration patience, Runnable onStarted) {
@@ -121,7 +135,7 @@ final class Exchange {
         }
         var started = new CompletableFuture<CompletionStage<Response>>();
         party.workers().execute(() -> startAtThePace(started, longestWait(patience)));
-        return started.whenComplete((_, _) -> onStarted.run()).thenCompose(answer -> answer);
+        return started.whenComplete((_, _) -> onStarted.run()).thenCompose(stage -> stage);
     }
 
     /// On a thread of the party, which stays free for its answers while this waits.

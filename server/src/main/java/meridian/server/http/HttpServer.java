@@ -12,7 +12,10 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
 import meridian.transport.process.StartupException;
@@ -31,6 +34,7 @@ public final class HttpServer implements AutoCloseable {
     private final Executor handshakes;
 
     private final Channel listener;
+    private volatile @Nullable Drain drain;
 
     /// Starts to listen.
     ///
@@ -82,6 +86,20 @@ public final class HttpServer implements AutoCloseable {
         channel.pipeline()
                 .addLast(new HttpResponseEncoder(), decoder)
                 .addLast(new RequestReader(routes, limits, shares, lobby, channel, decoder));
+        Drain begun = drain;
+        if (begun != null) begun.end(channel);
+    }
+
+    /// Stops listening, and ends each connection once its calls are answered: see [Drain]. It completes when none is
+    /// left, within `limit` and a moment. Call it once, and [#close] afterwards.
+    public CompletableFuture<Void> drain(Duration limit) {
+        var begun = new Drain(limit);
+        drain = begun;
+        connections.forEach(begun::end);
+        var drained = new CompletableFuture<Void>();
+        // Those that were accepted last may still be on their way to their threads.
+        var _ = listener.close().addListener(_ -> lobby.whenNoneIsOpen(() -> drained.complete(null)));
+        return drained.completeOnTimeout(null, begun.longest().toNanos(), TimeUnit.NANOSECONDS);
     }
 
     @Override

@@ -23,6 +23,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     private final BySource<Channel> passing = new BySource<>();
     private final Set<Channel> leaving = new HashSet<>();
     private int open;
+    private Runnable ifNoneIsOpen = () -> {};
 
     Lobby(Shares shares) {
         seatsOfAKind = Math.max(1, shares.lobbySeats() / 2);
@@ -40,6 +41,13 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     private synchronized void count(Channel listener, int change) {
         open += change;
         if (listener.isOpen()) listener.config().setAutoRead(open <= maxOpen);
+        if (open == 0) ifNoneIsOpen.run();
+    }
+
+    /// Of all the server's connections. For after the listener has closed.
+    synchronized void whenNoneIsOpen(Runnable action) {
+        ifNoneIsOpen = action;
+        if (open == 0) action.run();
     }
 
     synchronized void enter(Channel channel) {

@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,8 +16,7 @@ final class Overdue {
 
     private Overdue() {}
 
-    static CompletionStage<Response> watch(CompletionStage<Response> work, TimeLimit limit, Channel channel) {
-        var answer = new CompletableFuture<Response>();
+    static void watch(CompletableFuture<Response> answer, TimeLimit limit, Channel channel) {
         var wasHung = new AtomicBoolean();
         // When the whole process was paused, the handler's thread only seems to hang until it has had its turn.
         Runnable look = () -> {
@@ -27,15 +25,11 @@ final class Overdue {
         };
         Future<?> looks = channel.eventLoop()
                 .scheduleWithFixedDelay(look, limit.timeout().toNanos(), GRACE_NANOS, TimeUnit.NANOSECONDS);
-        work.whenComplete((response, failure) -> {
-            if (failure != null) answer.completeExceptionally(failure);
-            else if (!answer.complete(response)) discard(response, channel);
-        });
-        return answer.whenComplete((_, _) -> looks.cancel(false));
+        var _ = answer.whenComplete((_, _) -> looks.cancel(false));
     }
 
     /// A stream lets go of what it holds only when it runs.
-    private static void discard(Response late, Channel channel) {
+    static void discard(Response late, Channel channel) {
         if (!(late.body() instanceof Response.Stream body)) return;
         Thread.startVirtualThread(() -> {
             try {

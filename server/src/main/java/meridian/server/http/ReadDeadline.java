@@ -38,6 +38,10 @@ final class ReadDeadline {
         dueNanos = now + (isInRequest ? patienceNanos : idleNanos);
     }
 
+    boolean isInRequest() {
+        return isInRequest;
+    }
+
     boolean hasPassed(long now) {
         return now - dueNanos > 0;
     }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private int heldBytes;
     private boolean isInBody;
     private boolean isLast;
+    private boolean isDraining;
 
     RequestReader(
             Routes routes, HttpLimits limits, Shares shares, Lobby lobby, Channel channel, PausingDecoder decoder) {
@@ -176,6 +178,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void dispatch(Exchange exchange) {
+        if (isDraining && decoder.heldBytes() == 0) manner = manner.last();
         CompletionStage<Response> answer = exchange.start(
                 channel, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
         if (exchange.isLarge()) pause();
@@ -256,6 +259,25 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         workingSinceNanos = System.nanoTime();
         decoder.resume(channel.pipeline().context(decoder));
         chargeHeld(decoder.heldBytes());
+    }
+
+    /// The answer to the last request that has begun to come will end the connection.
+    void drain() {
+        isDraining = true;
+        if (isBetweenRequests() && responses.endWithTheLatest()) readNoMore();
+    }
+
+    void closeIfIdle() {
+        if (isBetweenRequests() && responses.outstanding() == 0 && !isLast) IoThreads.hangUp(channel);
+    }
+
+    private boolean isBetweenRequests() {
+        return !deadline.isInRequest() && decoder.heldBytes() == 0;
+    }
+
+    /// See [ResponseWriter#waiting].
+    List<Exchange> waiting() {
+        return responses.waiting();
     }
 
     /// The caller's clock runs only while the server owes it nothing.

@@ -19,11 +19,13 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,20 @@ final class ResponseWriter {
     void closeWhenDone() {
         closesWhenDone = true;
         if (outstanding == 0) channel.close();
+    }
+
+    /// Has the latest request's answer end the connection, unless it has begun to leave. Says whether it will.
+    boolean endWithTheLatest() {
+        Slot latest = unanswered.peekLast();
+        if (latest != null) latest.manner = latest.manner.last();
+        return latest != null;
+    }
+
+    /// Those whose answers have not begun to leave.
+    List<Exchange> waiting() {
+        return unanswered.stream()
+                .flatMap(slot -> Stream.ofNullable(slot.exchange))
+                .toList();
     }
 
     /// The requests whose answers have not wholly left.
