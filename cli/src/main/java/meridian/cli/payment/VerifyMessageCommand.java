@@ -13,8 +13,10 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Instruction;
-import meridian.gateway.iso.Message.Party;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Route;
+import meridian.gateway.iso.Router;
+import meridian.gateway.iso.Router.Match;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.genesis.Genesis;
@@ -75,22 +77,23 @@ public final class VerifyMessageCommand implements Subcommand {
         }
         // The payer's bank made the seal, and could have put it on any transfer.
         Instruction read = payment.instruction();
-        Party debtor = payment.transaction().debtor();
-        Party creditor = payment.transaction().creditor();
-        if (read.amount() != transfer.amount()
-                || translator.contradicts(debtor, transfer.from())
-                || translator.contradicts(creditor, transfer.to())) {
+        Route route = payment.transaction().route();
+        var router = new Router(directory, genesis.currency());
+        Match debtor = router.compare(route.debtor(), route.payerAgent(), transfer.from());
+        Match creditor = router.compare(route.creditor(), route.payeeAgent(), transfer.to());
+        if (read.amount() != transfer.amount() || debtor == Match.OTHER || creditor == Match.OTHER) {
             throw new CommandFailure("the message has another amount or other accounts, by the directory as it is now: "
                     + receipt.statement());
         }
-        if (translator.mayBeElsewhere(creditor, transfer.to().bank())) {
-            throw new CommandFailure("the creditor " + creditor.describe()
-                    + " may be at another bank than was paid; add its agent to the directory beside the genesis: "
+        if (creditor == Match.UNLISTED) {
+            throw new CommandFailure("cannot tell whether the creditor "
+                    + payment.transaction().creditor().describe()
+                    + " was paid; list its agent and its account in the directory beside the genesis: "
                     + receipt.statement());
         }
         Terminal.out().println("transaction " + read.id() + " is as the payer's bank sent it: " + receipt.statement());
-        if (translator.namedAlone(debtor, transfer.from().bank()) == null) noteUnlisted(debtor.describe());
-        if (translator.namedAlone(creditor, transfer.to().bank()) == null) noteUnlisted(creditor.describe());
+        if (debtor == Match.UNLISTED)
+            noteUnlisted(payment.transaction().debtor().describe());
         return 0;
     }
 

@@ -1,6 +1,5 @@
 package meridian.gateway.api;
 
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Collections;
@@ -63,7 +62,8 @@ final class IsoRoutes {
     }
 
     private static CompletionStage<Response> pay(Call call) {
-        Document document = Pacs008.read(new ByteArrayInputStream(call.request().body()), Orders.MAX_ELEMENTS);
+        Document document =
+                Pacs008.read(call.request().body(), call.request().header("Content-Type"), Orders.MAX_ELEMENTS);
         int count = document.unhandled().size()
                 + document.messages().stream()
                         .mapToInt(message -> message.transactions().size())

@@ -6,16 +6,44 @@ import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/// A debtor's agent as a transaction spells it, whatever any directory makes of that. Transactions with the same
-/// [Content] have equal ones. What the transaction does not give is empty.
-public record Agent(String bic, String memberId, String otherId) {
+/// An agent as a transaction spells it, whatever any directory makes of that. Transactions with the same [Content]
+/// have equal ones. What the transaction does not give is empty.
+///
+/// @param system the clearing system of the member id
+/// @param otherScheme the scheme of the other id, which is to that what a clearing system is to a member id
+public record Agent(String bic, String system, String memberId, String otherScheme, String otherId) {
     /// Before a bank's name in a member id. Unlike the bare name, that meant nothing else before the bank joined.
     private static final String NAMED = "bank:";
 
     public Agent {
         bic = Identifiers.fullBic(Identifiers.compact(Content.normalised(bic)));
+        system = Identifiers.compact(Content.normalised(system));
+        otherScheme = Identifiers.compact(Content.normalised(otherScheme));
         memberId = Content.normalised(memberId);
         otherId = Content.normalised(otherId);
+    }
+
+    public Agent(String bic, String memberId, String otherId) {
+        this(bic, "", memberId, "", otherId);
+    }
+
+    /// An id, and the clearing system that gave it out, which is empty if none is stated.
+    public record Member(String system, String id) {
+        private static final int COUNTRY_LENGTH = 2;
+
+        /// Whether an entry with no system counts for it: if it states none, or one of the country of the ledger's
+        /// currency, as `USABA` for `USD`.
+        public boolean isAtHome(String currency) {
+            return system.isEmpty() || system.regionMatches(0, currency, 0, COUNTRY_LENGTH);
+        }
+    }
+
+    /// Its identifiers other than the BIC.
+    public List<Member> members() {
+        var member = new Member(system, memberId);
+        var other = new Member(otherScheme, otherId);
+        if (otherId.isEmpty()) return memberId.isEmpty() ? List.of() : List.of(member);
+        return memberId.isEmpty() ? List.of(other) : List.of(member, other);
     }
 
     static Agent of(Message.Party debtor) {

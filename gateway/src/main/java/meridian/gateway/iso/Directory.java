@@ -1,15 +1,15 @@
 package meridian.gateway.iso;
 
 import static meridian.gateway.iso.Identifiers.compact;
-import static meridian.gateway.iso.Identifiers.fullBic;
 
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import meridian.gateway.iso.AgentTable.Known;
 import meridian.gateway.iso.Inheritance.Listing;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
@@ -30,43 +30,23 @@ public final class Directory {
     private final DirectoryRows rows;
     private final DirectoryRows changes;
     private final List<Known> banks;
-    private final Map<String, Integer> indexes = new HashMap<>();
-    private final Map<String, Integer> bics = new HashMap<>();
-    private final Map<String, String> members = new HashMap<>();
-
-    private record Known(String name, @Nullable String bic) {
-        static List<Known> in(Roster roster) {
-            return roster.banks().stream()
-                    .map(bank -> new Known(bank.name(), bank.bic()))
-                    .toList();
-        }
-    }
+    private final AgentTable agents;
 
     Directory(DirectoryRows rows, DirectoryRows changes, Roster roster) {
-        this(rows, changes, Known.in(roster));
+        this(rows, changes, banksIn(roster));
     }
 
     private Directory(DirectoryRows rows, DirectoryRows changes, List<Known> banks) {
         this.rows = rows;
         this.changes = changes;
         this.banks = banks;
-        for (int index = 0; index < banks.size(); index++) {
-            Known bank = banks.get(index);
-            indexes.put(bank.name, index);
-            // A BIC that two banks claim names neither.
-            if (bank.bic != null) bics.merge(fullBic(bank.bic), index, (_, _) -> -1);
-        }
-        var listedBics = new HashMap<String, String>();
-        for (DirectoryRows layer : List.of(rows, changes)) {
-            for (DirectoryRows.Agent agent : layer.agents()) {
-                Map<String, String> listed = agent.isBic() ? listedBics : members;
-                if (agent.bank().isEmpty()) listed.remove(agent.identifier());
-                else listed.put(agent.identifier(), agent.bank());
-            }
-        }
-        // A bank may have joined since the rows were checked. Its name or BIC in a row of another then names neither.
-        listedBics.forEach((bic, bank) -> bics.merge(bic, bankNamed(bank), (own, row) -> own.equals(row) ? own : -1));
-        members.replaceAll((id, bank) -> indexes.containsKey(id) && !id.equals(bank) ? "" : bank);
+        agents = new AgentTable(banks, agentRows());
+    }
+
+    private static List<Known> banksIn(Roster roster) {
+        return roster.banks().stream()
+                .map(bank -> new Known(bank.name(), bank.bic()))
+                .toList();
     }
 
     /// Reads the main file and the changes beside it. Neither need exist.
@@ -89,7 +69,7 @@ public final class Directory {
                                 .flatMap(layer -> layer.banks().stream())
                                 .map(DirectoryRows.Named::bank))
                 .distinct()
-                .filter(name -> read.bankNamed(name) < 0)
+                .filter(name -> read.agents.bankNamed(name) < 0)
                 .forEach(name -> banks.add(new Known(name, null)));
         return new Directory(read.rows, read.changes, banks);
     }
@@ -100,7 +80,7 @@ public final class Directory {
     }
 
     Directory under(Roster newer) {
-        List<Known> known = Known.in(newer);
+        List<Known> known = banksIn(newer);
         if (known.equals(banks)) return this;
         try {
             rows.check(NAME, changes, newer, _ -> {});
@@ -123,22 +103,14 @@ public final class Directory {
         return listings;
     }
 
-    /// A branch's BIC that is not listed stands for its head office. Negative if unknown.
-    int bankWithBic(String bic) {
-        String full = fullBic(bic);
-        Integer exact = bics.get(full);
-        return exact != null ? exact : bics.getOrDefault(Identifiers.headOffice(full), -1);
+    /// The `bic` and `member` rows that count.
+    List<DirectoryRows.Agent> agentRows() {
+        return DirectoryRows.inForce(
+                Stream.concat(rows.agents().stream(), changes.agents().stream()).toList());
     }
 
-    /// Negative if unknown.
-    int bankNamed(String name) {
-        return indexes.getOrDefault(name, -1);
-    }
-
-    /// Negative if unknown.
-    int bankWithMemberId(String id) {
-        String named = Agent.bankNamedBy(id);
-        return bankNamed(named != null ? named : members.getOrDefault(id, id));
+    AgentTable agents() {
+        return agents;
     }
 
     @Nullable
@@ -146,15 +118,41 @@ public final class Directory {
         return account(compact(iban));
     }
 
+    /// By the row that has nothing but the number.
     @Nullable
     AccountId accountAt(int bank, String number) {
-        return bank >= 0 && bank < banks.size()
-                ? account(DirectoryRows.keyOfAccount(banks.get(bank).name, number))
-                : null;
+        return account(bank, number, "", Qualifier.NONE);
     }
 
-    int bankCount() {
-        return banks.size();
+    /// By all rows of this number that have one of these agents, and each qualifier or `*`.
+    Set<AccountId> accountsAt(int bank, String number, List<String> agentCells, List<String> qualifiers) {
+        int forms = rows.forms() | changes.forms();
+        var found = new HashSet<AccountId>();
+        for (List<String> cells : withWildcards(qualifiers, forms)) {
+            for (String agent : agentCells) {
+                AccountId account = forms == 0 && !agent.isEmpty() ? null : account(bank, number, agent, cells);
+                if (account != null) found.add(account);
+            }
+        }
+        return found;
+    }
+
+    private static List<List<String>> withWildcards(List<String> qualifiers, int forms) {
+        var all = new ArrayList<>(List.of(qualifiers));
+        for (int column = 0; column < qualifiers.size(); column++) {
+            if ((forms & DirectoryRows.anyIn(column)) == 0) continue;
+            for (List<String> cells : List.copyOf(all)) {
+                var wild = new ArrayList<>(cells);
+                wild.set(column, Qualifier.ANY);
+                all.add(wild);
+            }
+        }
+        return all;
+    }
+
+    private @Nullable AccountId account(int bank, String number, String agentCell, List<String> qualifiers) {
+        if (bank < 0 || bank >= banks.size()) return null;
+        return account(DirectoryRows.keyOfAccount(banks.get(bank).name(), number, agentCell, qualifiers));
     }
 
     /// How many identifiers the main file gives.
@@ -173,7 +171,8 @@ public final class Directory {
                     layer.count() == 0 ? AccountSlots.ABSENT : layer.accounts().get(key);
             if (value == AccountSlots.ABSENT) continue;
             if (value == DirectoryRows.REMOVED) return null;
-            int bank = bankNamed(layer.banks().get(AccountId.bankOf(value) - 1).bank());
+            int bank = agents.bankNamed(
+                    layer.banks().get(AccountId.bankOf(value) - 1).bank());
             return bank < 0 ? null : new AccountId(bank, AccountId.numberOf(value));
         }
         return null;

@@ -130,10 +130,11 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
 
     private static Hash checksum(String stamp, long slotBytes, byte[] rest) {
         return Sha256.of(
-                "directory-index/2", out -> out.text(stamp).u64(slotBytes).raw(rest));
+                "directory-index/3", out -> out.text(stamp).u64(slotBytes).raw(rest));
     }
 
+    /// Each layout has a name of its own, so that two releases can share a directory.
     private String name(String suffix) {
-        return file.getFileName() + ".index" + suffix;
+        return file.getFileName() + ".index3" + suffix;
     }
 }

@@ -10,10 +10,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import meridian.gateway.csv.Columns;
 import meridian.gateway.csv.CsvInput;
 import meridian.gateway.iso.DirectoryRows.Agent;
 import meridian.gateway.iso.DirectoryRows.Named;
+import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
 
@@ -22,6 +24,11 @@ final class DirectoryReader {
     static final String TWO_MEANINGS = "the identifier already stands for something else";
 
     private static final Columns COLUMNS = Columns.needing("type", "identifier", "target");
+    private static final String SYSTEM = "system";
+    private static final String AGENT = "agent";
+    private static final List<String> QUALIFYING = Stream.concat(
+                    Stream.of(SYSTEM, AGENT), Stream.of(Qualifier.values()).map(Qualifier::column))
+            .toList();
     private static final int MAX_BANKS = 10_000;
 
     private final AccountSlots accounts;
@@ -31,9 +38,10 @@ final class DirectoryReader {
 
     private final List<Named> banks = new ArrayList<>();
     private final Map<String, Integer> bankPositions = new HashMap<>();
-    private final Map<String, Agent> agents = new LinkedHashMap<>();
+    private final Map<List<Object>, Agent> agents = new LinkedHashMap<>();
     private final List<Agent> overridden = new ArrayList<>();
     private long accountCount;
+    private int forms;
 
     private DirectoryReader(AccountSlots accounts, boolean isChanges) {
         this.accounts = accounts;
@@ -45,7 +53,9 @@ final class DirectoryReader {
     static DirectoryRows read(Path file, boolean isChanges, AccountSlots accounts, Roster roster) throws IOException {
         var reader = new DirectoryReader(accounts, isChanges);
         var unread = new ArrayList<String>();
-        Columns columns = (isChanges ? COLUMNS.allowing("action") : COLUMNS)
+        var optional = new ArrayList<>(QUALIFYING);
+        if (isChanges) optional.add("action");
+        Columns columns = COLUMNS.allowing(optional.toArray(String[]::new))
                 .withRowsWithNoAccount(new AgentLines(roster)::isRow)
                 .warningOfOthers(unread::add);
         CsvInput.read(file, columns, reader::add);
@@ -55,6 +65,7 @@ final class DirectoryReader {
                 List.copyOf(reader.agents.values()),
                 reader.overridden,
                 reader.accountCount + reader.agents.size(),
+                reader.forms,
                 unread);
     }
 
@@ -82,25 +93,66 @@ final class DirectoryReader {
         switch (row.text("type").toLowerCase(Locale.ROOT)) {
             case "bic" -> addAgent(row, true, removes);
             case "member" -> addAgent(row, false, removes);
-            case "iban" -> addAccount(row, row.get("identifier", Identifiers::checkedIban), target(row), removes);
+            case "iban" -> {
+                requireEmpty(row, QUALIFYING);
+                addAccount(row, row.get("identifier", Identifiers::checkedIban), target(row), removes);
+            }
             case "account" -> {
                 AccountId target = target(row);
-                String number = row.get("identifier", Identifiers::unrounded);
-                addAccount(
-                        row,
-                        DirectoryRows.keyOfAccount(banks.get(target.bank() - 1).bank(), number),
-                        target,
-                        removes);
+                addAccount(row, keyOfAccount(row, banks.get(target.bank() - 1).bank()), target, removes);
             }
             default -> throw row.failure("the type must be bic, member, iban or account");
         }
     }
 
+    private static void requireEmpty(CsvInput.Row row, List<String> columns) {
+        for (String column : columns) {
+            if (row.text(column).isEmpty()) continue;
+            throw row.failure("the column " + column + " is only for a row of the type "
+                    + (column.equals(SYSTEM) ? "member or account" : "account"));
+        }
+    }
+
+    private String keyOfAccount(CsvInput.Row row, String bank) {
+        String number = row.get("identifier", Identifiers::unrounded);
+        String system = system(row);
+        String agent = row.getOr(AGENT, DirectoryReader::identifier, "");
+        if (!system.isEmpty() && (agent.isEmpty() || agent.equals(Qualifier.ANY))) {
+            throw row.failure("a system needs a member id in the column " + AGENT);
+        }
+        var qualifiers = new ArrayList<String>();
+        for (Qualifier qualifier : Qualifier.values()) {
+            String cell = qualifier.normalised(row.getOr(qualifier.column(), DirectoryReader::identifier, ""));
+            if (cell.equals(Qualifier.ANY)) forms |= DirectoryRows.anyIn(qualifiers.size());
+            qualifiers.add(cell);
+        }
+        if (!agent.isEmpty() || !qualifiers.equals(Qualifier.NONE)) forms |= DirectoryRows.QUALIFIED;
+        return DirectoryRows.keyOfAccount(bank, number, DirectoryRows.agentCell(system, agent), qualifiers);
+    }
+
+    private static String system(CsvInput.Row row) {
+        String system = Identifiers.compact(row.getOr(SYSTEM, DirectoryReader::identifier, ""));
+        if (system.equals(Qualifier.ANY))
+            throw row.failure("write a row for each system, since * is not allowed there");
+        return system;
+    }
+
+    /// As a message's is compared.
+    private static String identifier(String cell) {
+        try {
+            return Content.normalised(Identifiers.unrounded(cell));
+        } catch (Invalid e) {
+            throw new IllegalArgumentException(e.explanation(), e);
+        }
+    }
+
     private void addAgent(CsvInput.Row row, boolean isBic, boolean removes) {
-        String identifier = row.get("identifier", isBic ? Identifiers::checkedBic : Identifiers::unrounded);
+        requireEmpty(row, isBic ? QUALIFYING : QUALIFYING.subList(1, QUALIFYING.size()));
+        String identifier = row.get("identifier", isBic ? Identifiers::checkedBic : DirectoryReader::identifier);
         String bank =
                 banks.get(row.get("target", name -> positionOf(name, row)) - 1).bank();
-        Agent earlier = agents.put(isBic + identifier, new Agent(isBic, identifier, removes ? "" : bank, row.number()));
+        var agent = new Agent(isBic, system(row), identifier, removes ? "" : bank, row.number());
+        Agent earlier = agents.put(agent.key(), agent);
         if (earlier != null && !isChanges && !earlier.bank().equals(bank)) throw row.failure(TWO_MEANINGS);
         if (earlier != null && isChanges) overridden.add(earlier);
     }
@@ -108,7 +160,11 @@ final class DirectoryReader {
     private void addAccount(CsvInput.Row row, String key, AccountId target, boolean removes) {
         long earlier = accounts.put(key, removes ? DirectoryRows.REMOVED : target.key());
         if (earlier == AccountSlots.ABSENT) accountCount++;
-        else if (!isChanges && earlier != target.key()) throw row.failure(TWO_MEANINGS);
+        else if (!isChanges && earlier != target.key()) {
+            String advice =
+                    "; if it is another customer's, fill in what tells them apart: " + String.join(", ", QUALIFYING);
+            throw row.failure(TWO_MEANINGS + (row.text("type").equalsIgnoreCase("account") ? advice : ""));
+        }
     }
 
     private AccountId target(CsvInput.Row row) {

@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import java.lang.foreign.MemorySegment;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.protocol.roster.Bank;
@@ -14,6 +15,7 @@ import meridian.protocol.wire.Writer;
 /// @param accounts each value is an [AccountId#key] whose bank is a position in `banks`, counted from 1; or [#REMOVED]
 /// @param overridden the agents' rows for which the file has a later one
 /// @param count how many identifiers it has rows for
+/// @param forms [#QUALIFIED] if any account's row has an agent or a qualifier, and [#anyIn] each column that has `*`
 /// @param unread says which columns were not read
 record DirectoryRows(
         AccountSlots accounts,
@@ -21,13 +23,16 @@ record DirectoryRows(
         List<Agent> agents,
         List<Agent> overridden,
         long count,
+        int forms,
         List<String> unread) {
     static final long REMOVED = -1;
+    static final int QUALIFIED = 1;
     static final DirectoryRows NONE = new DirectoryRows(
             new AccountSlots(MemorySegment.ofArray(new long[(int) AccountSlots.bytesFor(0) / Long.BYTES])),
             List.of(),
             List.of(),
             List.of(),
+            0,
             0,
             List.of());
 
@@ -38,21 +43,48 @@ record DirectoryRows(
 
     /// A `bic` or `member` row.
     ///
+    /// @param system a member id's clearing system, or empty
     /// @param bank empty if the row removes the identifier
-    record Agent(boolean isBic, String identifier, String bank, long row) {
+    record Agent(boolean isBic, String system, String identifier, String bank, long row) {
+        /// Equal for the rows of one identifier.
+        List<Object> key() {
+            return List.of(isBic, system, identifier);
+        }
+
         private static void write(Writer out, Agent agent) {
-            out.bool(agent.isBic).text(agent.identifier).text(agent.bank).u64(agent.row);
+            out.bool(agent.isBic).text(agent.system).text(agent.identifier);
+            out.text(agent.bank).u64(agent.row);
         }
 
         private static Agent read(Reader in) {
-            return new Agent(in.bool(), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.u64());
+            return new Agent(
+                    in.bool(), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.u64());
         }
+    }
+
+    /// The last row of each identifier, unless that removes it.
+    static List<Agent> inForce(List<Agent> rows) {
+        var last = new LinkedHashMap<List<Object>, Agent>();
+        for (Agent row : rows) last.put(row.key(), row);
+        return last.values().stream().filter(row -> !row.bank.isEmpty()).toList();
+    }
+
+    static int anyIn(int qualifier) {
+        return QUALIFIED << (qualifier + 1);
+    }
+
+    /// The agent of an account's row. Its text does not show whether it is a BIC, so all are compared as BICs are.
+    static String agentCell(String system, String identifier) {
+        String agent = Identifiers.fullBic(Identifiers.compact(identifier));
+        return system.isEmpty() ? agent : system + " " + agent;
     }
 
     /// Unlike an IBAN, a bank's own account number means something only at that bank. An IBAN is its own key, and has
     /// no space.
-    static String keyOfAccount(String bank, String number) {
-        return bank + " " + number;
+    static String keyOfAccount(String bank, String number, String agentCell, List<String> qualifiers) {
+        String bare = bank + " " + number;
+        if (agentCell.isEmpty() && qualifiers.equals(Qualifier.NONE)) return bare;
+        return bare + "\0" + agentCell + "\0" + String.join("\0", qualifiers);
     }
 
     /// Checks what only a roster can tell.
@@ -81,7 +113,7 @@ record DirectoryRows(
     }
 
     private boolean names(Agent other) {
-        return agents.stream().anyMatch(own -> own.isBic == other.isBic && own.identifier.equals(other.identifier));
+        return agents.stream().anyMatch(own -> own.key().equals(other.key()));
     }
 
     /// All but the accounts, which are in their file already.
@@ -90,6 +122,7 @@ record DirectoryRows(
                 .list(agents, Agent::write)
                 .list(overridden, Agent::write)
                 .u64(count)
+                .u16(forms)
                 .list(unread, Writer::text);
     }
 
@@ -100,6 +133,7 @@ record DirectoryRows(
                 in.list(Integer.MAX_VALUE, Agent::read),
                 in.list(Integer.MAX_VALUE, Agent::read),
                 in.u64(),
+                in.u16(),
                 in.list(Integer.MAX_VALUE, from -> from.text(MAX_TEXT_BYTES)));
     }
 }

@@ -36,12 +36,20 @@ enum Field {
     CREDITOR_IBAN(42, "CdtTrfTxInf/CdtrAcct/Id/IBAN"),
     CREDITOR_ACCOUNT(48, "CdtTrfTxInf/CdtrAcct/Id/Othr/Id");
 
-    /// An element on the way to at least one field.
+    /// An element on the way to a field, or to one of the [RouteTerms].
     static final class Step {
         final Map<String, Step> children = new HashMap<>();
 
         @Nullable
         Field field;
+
+        RouteTerms.@Nullable Term term;
+
+        private Step at(String path) {
+            Step step = this;
+            for (String name : path.split("/", -1)) step = step.children.computeIfAbsent(name, _ -> new Step());
+            return step;
+        }
     }
 
     /// The element `FIToFICstmrCdtTrf`.
@@ -64,12 +72,9 @@ enum Field {
     private static Step tree() {
         var root = new Step();
         for (Field field : values()) {
-            for (String path : field.paths) {
-                Step step = root;
-                for (String name : path.split("/", -1)) step = step.children.computeIfAbsent(name, _ -> new Step());
-                step.field = field;
-            }
+            for (String path : field.paths) root.at(path).field = field;
         }
+        RouteTerms.forEachPath((path, term) -> root.at(path).term = term);
         return root;
     }
 }

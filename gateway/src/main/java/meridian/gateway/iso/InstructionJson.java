@@ -130,7 +130,7 @@ public final class InstructionJson {
         if (instruction.firstTwin() != null) json.writeStringProperty("first_twin", "" + instruction.firstTwin());
         if (!instruction.identifiers().isEmpty()) json.writeStringProperty("identifiers", instruction.identifiers());
         write(json, instruction.variants());
-        if (instruction.agent() instanceof Agent(String bic, String memberId, String otherId)) {
+        if (instruction.agent() instanceof Agent(String bic, String _, String memberId, String _, String otherId)) {
             json.writeStringProperty("agent_bic", bic);
             json.writeStringProperty("agent_member_id", memberId);
             json.writeStringProperty("agent_other_id", otherId);

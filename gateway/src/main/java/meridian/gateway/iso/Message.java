@@ -31,6 +31,7 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
             Period period,
             Party debtor,
             Party creditor,
+            Route route,
             @Nullable UUID firstTwin,
             String identifiers) {
         Transaction asTwin(UUID first, Hash withTwins, Variants ofThat) {
@@ -45,6 +46,7 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
                     period,
                     debtor,
                     creditor,
+                    route,
                     first,
                     identifiers);
         }

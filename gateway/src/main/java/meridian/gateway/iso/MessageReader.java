@@ -51,6 +51,7 @@ final class MessageReader {
     private final List<Content.Hashes> contents = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Content content = new Content();
+    private final RouteTerms terms = new RouteTerms();
     private final StringBuilder characters = new StringBuilder();
     private String version = "";
     private Content.@Nullable Hashes sharedTerms;
@@ -120,6 +121,7 @@ final class MessageReader {
         String text = takeText(name, isContent);
         if (isContent) content.close();
         if (field != null) keep(field, text.strip());
+        if (step != null && step.term != null) terms.keep(step.term, text);
     }
 
     private String takeText(String element, boolean isContent) {
@@ -179,6 +181,7 @@ final class MessageReader {
                         Field.CREDITOR_AGENT,
                         Field.CREDITOR_IBAN,
                         Field.CREDITOR_ACCOUNT),
+                terms.take(this::text),
                 null,
                 place == 1 ? identifiers : ""));
         OF_TRANSACTION.forEach(values::remove);

@@ -38,12 +38,18 @@ public enum Obstacle {
     AGENT_NOT_REGISTERED(0, "", false),
     /// Its debtor's agent is new to this bank, and may have been at one of the [LateBanks].
     BANK_NOT_UPGRADED(0, "", false),
+    /// A row of the directory may stand for its debtor, and must be qualified to tell.
+    AMBIGUOUS_PAYER(0, "", false),
+    /// Likewise for its creditor, or the agent that is to be paid.
+    AMBIGUOUS_PAYEE(0, "", false),
     NOT_YET_DUE(0, "", false),
     CONTROL_SUM_MISMATCH(9, "AM10", false),
     UNKNOWN_PAYER_BANK(10, "DNOR", false),
     UNKNOWN_PAYEE_BANK(11, "CNOR", false),
     UNKNOWN_PAYER_ACCOUNT(12, "AC02", false),
-    UNKNOWN_PAYEE_ACCOUNT(13, "AC03", false);
+    UNKNOWN_PAYEE_ACCOUNT(13, "AC03", false),
+    /// By its settlement method, a cover payment or a correspondent's books move the money.
+    SETTLED_ELSEWHERE(14, "AG03", true);
 
     private final int number;
     private final String code;

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import com.ctc.wstx.util.SymbolTable;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Map;
@@ -23,6 +24,8 @@ public final class Pacs008 {
     private static final String MALFORMED = "malformed_message";
     private static final String NAME = "pacs.008";
     private static final Pattern MESSAGE_TYPE = Pattern.compile("[a-z]{4}\\.[0-9]{3}\\.[0-9]{3}\\.[0-9]{2}");
+    private static final Pattern CHARSET =
+            Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\\s\";]+)", Pattern.CASE_INSENSITIVE);
     private static final int MAX_ID_LENGTH = 35;
 
     /// The messages that travel with payments, for a file that gives them no namespace of their own.
@@ -45,10 +48,24 @@ public final class Pacs008 {
     ///
     /// @throws Invalid naming the line and the cause
     public static Document read(InputStream document, int maxTransactions) {
+        return read(document, null, new byte[0], maxTransactions);
+    }
+
+    /// The same for the body of a request.
+    public static Document read(byte[] body, @Nullable String contentType, int maxTransactions) {
+        Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
+        return read(new ByteArrayInputStream(body), charset.find() ? charset.group(1) : null, body, maxTransactions);
+    }
+
+    private static Document read(InputStream document, @Nullable String charset, byte[] whole, int maxTransactions) {
         try {
-            var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(document);
+            var bytes = new Encoding(document);
+            var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(bytes);
             try {
-                return readEnvelope(xml, maxTransactions);
+                String declared = xml.getEncoding();
+                Document read = readEnvelope(xml, maxTransactions);
+                bytes.requireClear(declared, charset, whole);
+                return read;
             } finally {
                 xml.close();
             }

@@ -44,10 +44,15 @@ public record Period(long fromMs, long untilMs, long unclearFromMs) {
     ///
     /// @param expiry a date and time, or empty
     Period expiringAt(String expiry) {
-        if (expiry.isEmpty()) return this;
+        return expiringAfter(expiry, 0);
+    }
+
+    /// The same for an expiry that long after `start`.
+    Period expiringAfter(String start, long limitMs) {
+        if (start.isEmpty()) return this;
         try {
-            boolean hasOffset = offsetIn(expiry).isPresent();
-            long at = Math.max(0, millis(hasOffset ? expiry : expiry + EARLIEST_OFFSET));
+            boolean hasOffset = offsetIn(start).isPresent();
+            long at = Math.max(0, Math.addExact(millis(hasOffset ? start : start + EARLIEST_OFFSET), limitMs));
             return new Period(fromMs, Math.min(untilMs, at), hasOffset ? unclearFromMs : Math.min(unclearFromMs, at));
         } catch (DateTimeException | ArithmeticException _) {
             return UNCLEAR;

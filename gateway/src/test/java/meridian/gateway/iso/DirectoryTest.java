@@ -49,7 +49,7 @@ class DirectoryTest {
                 "type,identifier,target\nbic,TESTDEFF," + second + "\niban," + IBAN + "," + second + "-7\n");
         for (int i = 0; i < ROWS; i++) rows.append("account," + numbered(i) + "," + first + "-" + i + "\n");
         file = Files.writeString(dir.resolve(Directory.NAME), rows);
-        index = dir.resolve("directory.csv.index");
+        index = dir.resolve("directory.csv.index3");
     }
 
     @Test
@@ -93,7 +93,7 @@ class DirectoryTest {
         Files.writeString(file, line.replace("BANK", first) + "\ntype,identifier,target\nmember,7," + second + "\n");
 
         if (isTitle) {
-            assertEquals(1, Directory.read(file, roster).bankWithMemberId("7"));
+            assertEquals(1, Directory.read(file, roster).agents().bankWith(new Agent.Member("", "7"), "EUR"));
         } else {
             var refusal = assertThrows(Invalid.class, () -> Directory.read(file, roster));
             assertTrue(refusal.explanation().contains("row 1: it looks like data"), refusal::explanation);
@@ -105,16 +105,16 @@ class DirectoryTest {
     void aNameOrBicOfABankThatHasJoinedStandsForNoOtherBank() throws IOException {
         Files.writeString(file, "type,identifier,target\nmember,Oak,%1$s\nbic,OAKKDEFF,%1$s\n".formatted(first));
         var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
-        assertEquals(0, directory.under(roster).bankWithMemberId("Oak"));
+        assertEquals(0, directory.under(roster).agents().bankWith(new Agent.Member("", "Oak"), "EUR"));
         int next = roster.banks().size();
         PublicKey key = PublicKey.fromHex("ab".repeat(32));
         Roster joined = roster.with(new Bank(next, "Oak", "OAKKDEFF", List.of(), List.of(), key, null, false, false));
 
         Directory known = directory.under(joined);
 
-        assertEquals(-1, known.bankWithMemberId("Oak"));
-        assertEquals(-1, known.bankWithBic("OAKKDEFF"));
-        assertEquals(next, known.bankWithMemberId("bank:Oak"));
+        assertEquals(-1, known.agents().bankWith(new Agent.Member("", "Oak"), "EUR"));
+        assertEquals(-1, known.agents().bankWithBic("OAKKDEFFXXX"));
+        assertEquals(next, known.agents().bankWith(new Agent.Member("", "bank:Oak"), "EUR"));
         assertThrows(Invalid.class, () -> directory.reload(joined));
     }
 
@@ -131,13 +131,13 @@ class DirectoryTest {
                 account,new,%2$s-6,
                 bic,TESTDEFF,%2$s,remove
                 """.formatted(IBAN, first, numbered(5)));
-        assertEquals(1, directory.under(roster).bankWithBic("TESTDEFF"));
+        assertEquals(1, directory.under(roster).agents().bankWithBic("TESTDEFFXXX"));
 
         Directory changed = directory.reload(roster);
 
         assertEquals(new AccountId(0, 9), changed.accountWithIban(IBAN));
         assertEquals(new AccountId(0, 6), changed.accountAt(0, "new"));
-        assertEquals(-1, changed.bankWithBic("TESTDEFF"));
+        assertEquals(-1, changed.agents().bankWithBic("TESTDEFFXXX"));
         for (int i = 0; i < ROWS; i++)
             assertEquals(i == 5 ? null : new AccountId(0, i), changed.accountAt(0, numbered(i)));
         assertNull(changed.accountAt(1, numbered(1)));
@@ -205,7 +205,7 @@ class DirectoryTest {
         assertThrows(Invalid.class, () -> Directory.read(file, roster));
         Files.writeString(
                 file.resolveSibling(Directory.CHANGES), "type,identifier,target,action\n" + row + ",remove\n");
-        assertEquals(0, Directory.read(file, roster).bankWithMemberId(first));
+        assertEquals(0, Directory.read(file, roster).agents().bankWith(new Agent.Member("", first), "EUR"));
     }
 
     @Test

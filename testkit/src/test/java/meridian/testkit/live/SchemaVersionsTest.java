@@ -91,7 +91,7 @@ class SchemaVersionsTest extends LiveMessages {
         Result verified = payAndVerify(id, message, "bic,CCCCDEFF,B03\naccount," + creditor + ",B03-5", message);
 
         assertEquals(1, verified.exitCode());
-        assertTrue(verified.err().contains("may be at another bank than was paid"), verified.err());
+        assertTrue(verified.err().contains("cannot tell whether the creditor"), verified.err());
     }
 
     @Test

@@ -1,0 +1,114 @@
+package meridian.gateway.iso;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import meridian.gateway.iso.Agent.Member;
+import org.jspecify.annotations.Nullable;
+
+/// Which bank each BIC and member id stands for, by a roster and a list of rows. A bank is given by its index, and is
+/// negative if there is none. It never changes.
+final class AgentTable {
+    static final int NONE = -1;
+
+    /// What it needs of a bank in the roster.
+    record Known(String name, @Nullable String bic) {}
+
+    private final Map<String, Integer> indexes = new HashMap<>();
+    private final Map<String, Integer> bics = new HashMap<>();
+
+    /// By id, and then by clearing system.
+    private final Map<String, Map<String, Integer>> members = new HashMap<>();
+
+    private final Map<Integer, Set<String>> bicsOfBanks = new HashMap<>();
+    private final Map<Integer, Set<String>> idsOfBanks = new HashMap<>();
+
+    /// @param rows of two for one identifier the later counts
+    AgentTable(List<Known> banks, List<DirectoryRows.Agent> rows) {
+        for (int index = 0; index < banks.size(); index++) {
+            Known bank = banks.get(index);
+            indexes.put(bank.name, index);
+            if (bank.bic != null) addBic(Identifiers.fullBic(bank.bic), index);
+        }
+        for (DirectoryRows.Agent row : DirectoryRows.inForce(rows)) {
+            int bank = bankNamed(row.bank());
+            if (row.isBic()) addBic(row.identifier(), bank);
+            else addMember(new Member(row.system(), row.identifier()), bank);
+        }
+    }
+
+    /// A BIC that two banks claim names neither.
+    private void addBic(String bic, int bank) {
+        bics.merge(bic, bank, (one, other) -> one.equals(other) ? one : NONE);
+        bicsOfBanks.computeIfAbsent(bank, _ -> new HashSet<>()).add(bic);
+    }
+
+    /// A bank may have joined since the rows were checked. Its name in a row of another then names neither.
+    private void addMember(Member member, int bank) {
+        boolean isAnothersName = indexes.getOrDefault(member.id(), bank) != bank;
+        members.computeIfAbsent(member.id(), _ -> new HashMap<>()).put(member.system(), isAnothersName ? NONE : bank);
+        if (!indexes.containsKey(member.id()))
+            idsOfBanks.computeIfAbsent(bank, _ -> new HashSet<>()).add(member.id());
+    }
+
+    int bankNamed(String name) {
+        return indexes.getOrDefault(name, NONE);
+    }
+
+    /// A branch's BIC that is not listed stands for its head office.
+    int bankWithBic(String bic) {
+        Integer exact = bics.get(bic);
+        return exact != null ? exact : bics.getOrDefault(Identifiers.headOffice(bic), NONE);
+    }
+
+    /// Also one that several banks share.
+    boolean hasBic(String bic) {
+        return bics.containsKey(bic) || bics.containsKey(Identifiers.headOffice(bic));
+    }
+
+    /// A bank's bare name is a member id with no clearing system.
+    int bankWith(Member member, String currency) {
+        String named = Agent.bankNamedBy(member.id());
+        if (named != null) return bankNamed(named);
+        Map<String, Integer> bySystem = members.getOrDefault(member.id(), Map.of());
+        Integer exact = bySystem.get(member.system());
+        if (exact != null) return exact;
+        return member.isAtHome(currency) ? bySystem.getOrDefault("", bankNamed(member.id())) : NONE;
+    }
+
+    /// Whether it is a bank's name, and so says nothing of a branch.
+    boolean isName(Member member) {
+        return Agent.bankNamedBy(member.id()) != null || indexes.containsKey(member.id());
+    }
+
+    /// Whether its id is listed, and only the want of a clearing system on one side keeps it from counting.
+    boolean mayBeListed(Member member) {
+        Map<String, Integer> bySystem = members.getOrDefault(member.id(), Map.of());
+        if (bySystem.containsKey(member.system())) return false;
+        return indexes.containsKey(member.id())
+                || (member.system().isEmpty() ? !bySystem.isEmpty() : bySystem.containsKey(""));
+    }
+
+    /// The clearing systems in which a bank has this id. A row with none gives the empty one.
+    Set<String> systemsOf(int bank, String id) {
+        var systems = new HashSet<String>();
+        members.getOrDefault(id, Map.of()).forEach((system, listed) -> {
+            if (listed == bank) systems.add(system);
+        });
+        return systems;
+    }
+
+    boolean isOnlyBic(int bank, String bic) {
+        return isOnly(bic, bicsOfBanks.getOrDefault(bank, Set.of()));
+    }
+
+    boolean isOnlyMemberId(int bank, String id) {
+        return isOnly(id, idsOfBanks.getOrDefault(bank, Set.of()));
+    }
+
+    private static boolean isOnly(String identifier, Set<String> all) {
+        return all.size() == 1 && all.contains(identifier);
+    }
+}

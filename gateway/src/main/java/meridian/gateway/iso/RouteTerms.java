@@ -1,0 +1,166 @@
+package meridian.gateway.iso;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/// Collects the elements of one message that make a [Route]. Unlike a [Field], none of them can make a message
+/// malformed: earlier releases paid messages without reading them, and those must still get their status. One that is
+/// too long, or given twice with two values, becomes a text that names nothing.
+final class RouteTerms {
+    private static final String UNREADABLE = "(unreadable)";
+    private static final String NOT_PROVIDED = "NOTPROVIDED";
+    private static final String ON_THE_LEDGER = "CLRG";
+    private static final int MAX_LENGTH = 256;
+
+    /// Some communities add a code of their own to SCT Inst's, as in `INSTNT01`.
+    private static final Pattern INSTANT = Pattern.compile("INST([A-Z]{2}[0-9]{2})?", Pattern.CASE_INSENSITIVE);
+
+    /// The place of one element's text.
+    record Term(int slot) {}
+
+    private static final Map<String, Term> BY_PATH = new HashMap<>();
+
+    private record AgentTerms(
+            Term bic, Term system, Term member, Term scheme, Term other, Term lei, Term name, List<Term> branch) {
+        static AgentTerms at(String agent) {
+            String id = agent + "/FinInstnId/";
+            return new AgentTerms(
+                    term(id + "BICFI", id + "BIC"),
+                    coded(id + "ClrSysMmbId/ClrSysId"),
+                    term(id + "ClrSysMmbId/MmbId"),
+                    coded(id + "Othr/SchmeNm"),
+                    term(id + "Othr/Id"),
+                    term(id + "LEI"),
+                    term(id + "Nm"),
+                    List.of(term(agent + "/BrnchId/Id"), term(agent + "/BrnchId/LEI"), term(agent + "/BrnchId/Nm")));
+        }
+    }
+
+    private record AccountTerms(Term issuer, Term scheme, Term type) {
+        static AccountTerms at(String account) {
+            return new AccountTerms(
+                    term(account + "/Id/Othr/Issr"), coded(account + "/Id/Othr/SchmeNm"), coded(account + "/Tp"));
+        }
+    }
+
+    private static final Term METHOD = term("GrpHdr/SttlmInf/SttlmMtd");
+    private static final Term GROUP_INSTRUMENT = coded("GrpHdr/PmtTpInf/LclInstrm");
+    private static final AgentTerms GROUP_INSTRUCTING = AgentTerms.at("GrpHdr/InstgAgt");
+    private static final AgentTerms GROUP_INSTRUCTED = AgentTerms.at("GrpHdr/InstdAgt");
+    private static final int FIRST_OF_TRANSACTION = BY_PATH.size();
+    private static final Term INSTRUMENT = coded("CdtTrfTxInf/PmtTpInf/LclInstrm");
+    private static final Term ACCEPTED = term("CdtTrfTxInf/AccptncDtTm", "CdtTrfTxInf/AddtlDtTm/AccptncDtTm");
+    private static final AgentTerms INSTRUCTING = AgentTerms.at("CdtTrfTxInf/InstgAgt");
+    private static final AgentTerms INSTRUCTED = AgentTerms.at("CdtTrfTxInf/InstdAgt");
+    private static final AgentTerms DEBTOR_AGENT = AgentTerms.at("CdtTrfTxInf/DbtrAgt");
+    private static final AgentTerms CREDITOR_AGENT = AgentTerms.at("CdtTrfTxInf/CdtrAgt");
+    private static final AccountTerms DEBTOR_ACCOUNT = AccountTerms.at("CdtTrfTxInf/DbtrAcct");
+    private static final AccountTerms CREDITOR_ACCOUNT = AccountTerms.at("CdtTrfTxInf/CdtrAcct");
+
+    private final String[] texts = new String[BY_PATH.size()];
+
+    /// A file of a million transactions has few agents.
+    private final Map<Agent, Agent> agents = new HashMap<>();
+
+    RouteTerms() {
+        Arrays.fill(texts, "");
+    }
+
+    private static Term term(String... paths) {
+        var term = new Term(BY_PATH.size());
+        for (String path : paths) BY_PATH.put(path, term);
+        return term;
+    }
+
+    private static Term coded(String choice) {
+        return term(choice + "/Cd", choice + "/Prtry");
+    }
+
+    static void forEachPath(BiConsumer<String, Term> visitor) {
+        BY_PATH.forEach(visitor);
+    }
+
+    void keep(Term term, String written) {
+        String text = Content.normalised(written);
+        if (text.length() > MAX_LENGTH) text = UNREADABLE;
+        if (text.isEmpty()) return;
+        texts[term.slot] = text(term).isEmpty() || text(term).equals(text) ? text : UNREADABLE;
+    }
+
+    /// Of the transaction that has just been read, whose terms it then forgets.
+    Route take(Function<Field, String> fields) {
+        Customer payer = customer(
+                fields.apply(Field.DEBTOR_IBAN), fields.apply(Field.DEBTOR_ACCOUNT), DEBTOR_AGENT, DEBTOR_ACCOUNT);
+        Customer payee = customer(
+                fields.apply(Field.CREDITOR_IBAN),
+                fields.apply(Field.CREDITOR_ACCOUNT),
+                CREDITOR_AGENT,
+                CREDITOR_ACCOUNT);
+        String method = text(METHOD);
+        boolean isInstant =
+                INSTANT.matcher(firstOf(List.of(INSTRUMENT, GROUP_INSTRUMENT))).matches();
+        var route = new Route(
+                payer,
+                payee,
+                settling(INSTRUCTING, GROUP_INSTRUCTING, payer),
+                settling(INSTRUCTED, GROUP_INSTRUCTED, payee),
+                !method.isEmpty() && !method.equalsIgnoreCase(ON_THE_LEDGER),
+                isInstant ? text(ACCEPTED) : "");
+        Arrays.fill(texts, FIRST_OF_TRANSACTION, texts.length, "");
+        return route;
+    }
+
+    private Agent settling(AgentTerms own, AgentTerms group, Customer customer) {
+        if (!isAbsent(own)) return agent(own);
+        return isAbsent(group) ? customer.agent() : agent(group);
+    }
+
+    /// An agent with only a name or an LEI is given, though nothing here can tell which bank it is.
+    private boolean isAbsent(AgentTerms terms) {
+        return (text(terms.other).isEmpty() || text(terms.other).equals(NOT_PROVIDED))
+                && firstOf(List.of(terms.bic, terms.member, terms.lei, terms.name))
+                        .isEmpty();
+    }
+
+    private Agent agent(AgentTerms terms) {
+        var agent = new Agent(
+                text(terms.bic), text(terms.system), text(terms.member), text(terms.scheme), text(terms.other));
+        return agents.computeIfAbsent(agent, _ -> agent);
+    }
+
+    private Customer customer(String iban, String number, AgentTerms agent, AccountTerms account) {
+        var qualifiers = new ArrayList<String>();
+        for (Qualifier qualifier : Qualifier.values()) {
+            qualifiers.add(qualifier.normalised(
+                    switch (qualifier) {
+                        case BRANCH -> firstOf(agent.branch);
+                        case ISSUER -> text(account.issuer);
+                        case SCHEME -> text(account.scheme);
+                        case ACCOUNT_TYPE -> text(account.type);
+                    }));
+        }
+        return new Customer(
+                agent(agent),
+                isAbsent(agent),
+                iban,
+                number,
+                qualifiers.equals(Qualifier.NONE) ? Qualifier.NONE : qualifiers);
+    }
+
+    private String firstOf(List<Term> terms) {
+        for (Term term : terms) {
+            if (!text(term).isEmpty()) return text(term);
+        }
+        return "";
+    }
+
+    private String text(Term term) {
+        return texts[term.slot];
+    }
+}

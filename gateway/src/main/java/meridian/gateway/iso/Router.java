@@ -1,0 +1,164 @@
+package meridian.gateway.iso;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import meridian.gateway.iso.Agent.Member;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
+
+/// Finds the payee's bank and both accounts of a [Route]. Whatever could be read in two ways names nothing, since
+/// following either would be a guess.
+///
+/// @param currency the ledger's
+public record Router(Directory directory, String currency) {
+    private static final int AMBIGUOUS = -2;
+
+    /// The accounts, as far as they were found.
+    ///
+    /// @param obstacle null if both accounts were found
+    /// @param isListed whether a row gave one of the accounts
+    public record Routed(
+            @Nullable AccountId from,
+            @Nullable AccountId to,
+            @Nullable Obstacle obstacle,
+            boolean isListed) {}
+
+    /// How a customer compares with an account of the ledger.
+    public enum Match {
+        SAME,
+        OTHER,
+        UNLISTED
+    }
+
+    /// @param isAmbiguous whether a row may be meant, and must be qualified to tell
+    private record Found(@Nullable AccountId account, boolean isListed, boolean isAmbiguous) {
+        static final Found NOTHING = new Found(null, false, false);
+        static final Found IN_DOUBT = new Found(null, false, true);
+
+        Found at(int bank) {
+            return account == null || account.bank() == bank ? this : NOTHING;
+        }
+    }
+
+    /// The payer's bank is negative if it is unknown.
+    public Routed route(Route route, int payerBank) {
+        int payeeBank = bankOf(route.payeeAgent());
+        Found from = find(route.debtor(), route.payerAgent(), payerBank).at(payerBank);
+        Found to = find(route.creditor(), route.payeeAgent(), payeeBank).at(payeeBank);
+        Obstacle obstacle = null;
+        if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
+        else if (payeeBank == AMBIGUOUS) obstacle = Obstacle.AMBIGUOUS_PAYEE;
+        else if (payeeBank < 0) obstacle = Obstacle.UNKNOWN_PAYEE_BANK;
+        else if (from.account == null)
+            obstacle = from.isAmbiguous ? Obstacle.AMBIGUOUS_PAYER : Obstacle.UNKNOWN_PAYER_ACCOUNT;
+        else if (to.account == null)
+            obstacle = to.isAmbiguous ? Obstacle.AMBIGUOUS_PAYEE : Obstacle.UNKNOWN_PAYEE_ACCOUNT;
+        return new Routed(from.account, to.account, obstacle, from.isListed || to.isListed);
+    }
+
+    /// Compares with an account that was paid from or to. An unknown agent cannot hide an account that is known.
+    ///
+    /// @param settling the agent that settles for the customer
+    public Match compare(Customer customer, Agent settling, AccountId paid) {
+        AccountId named = find(customer, settling, paid.bank()).account;
+        if (named != null) return named.equals(paid) ? Match.SAME : Match.OTHER;
+        return namesAnotherThan(paid.bank(), customer.agent()) ? Match.OTHER : Match.UNLISTED;
+    }
+
+    /// Negative unless its identifiers name exactly one bank.
+    public int bankOf(Agent agent) {
+        AgentTable table = directory.agents();
+        int bank = table.bankWithBic(agent.bic());
+        // The member id of a bank that nobody knows may be a number in any country's system.
+        boolean isStranger = !agent.bic().isEmpty() && !table.hasBic(agent.bic());
+        boolean mayBeListed = false;
+        for (Member member : agent.members()) {
+            int named = table.bankWith(member, currency);
+            if (named < 0) {
+                mayBeListed |= table.mayBeListed(member);
+                continue;
+            }
+            if (bank >= 0 && bank != named) return AgentTable.NONE;
+            bank = named;
+            isStranger &= !table.isName(member);
+        }
+        if (bank < 0) return mayBeListed ? AMBIGUOUS : AgentTable.NONE;
+        return isStranger ? AMBIGUOUS : bank;
+    }
+
+    private boolean namesAnotherThan(int bank, Agent agent) {
+        AgentTable table = directory.agents();
+        int byBic = table.bankWithBic(agent.bic());
+        if (byBic >= 0 && byBic != bank) return true;
+        for (Member member : agent.members()) {
+            int named = table.bankWith(member, currency);
+            if (named >= 0 && named != bank) return true;
+        }
+        return false;
+    }
+
+    /// An IBAN or the ledger's own spelling may give an account at another bank than this.
+    private Found find(Customer customer, Agent settling, int bank) {
+        if (bank < 0) return Found.NOTHING;
+        if (customer.iban().isEmpty()) {
+            Found listed = findNumber(customer, settling, bank);
+            if (!listed.equals(Found.NOTHING)) return listed;
+        }
+        if (namesAnotherThan(bank, customer.agent())) return Found.NOTHING;
+        if (customer.iban().isEmpty()) return new Found(inLedgerSpelling(customer.number()), false, false);
+        AccountId account = directory.accountWithIban(customer.iban());
+        return new Found(account, account != null, false);
+    }
+
+    /// A number means something only at its agent. Where that is not the bank that settles, a row must name it.
+    private Found findNumber(Customer customer, Agent settling, int bank) {
+        Agent agent = customer.hasNoAgent() ? settling : customer.agent();
+        boolean isOwn = bankOf(agent) == bank;
+        Set<AccountId> accounts =
+                directory.accountsAt(bank, customer.number(), agentCells(agent, bank, isOwn), customer.qualifiers());
+        if (accounts.size() == 1) return new Found(accounts.iterator().next(), true, false);
+        boolean hasBareRow = accounts.isEmpty() && isOwn && directory.accountAt(bank, customer.number()) != null;
+        return accounts.size() > 1 || hasBareRow ? Found.IN_DOUBT : Found.NOTHING;
+    }
+
+    /// What a row may have as its agent. It can leave out an identifier that is the bank's only one of its kind, and
+    /// a BIC if it has a member id, which is the finer.
+    private List<String> agentCells(Agent agent, int bank, boolean isOwn) {
+        AgentTable table = directory.agents();
+        List<Member> members =
+                agent.members().stream().filter(each -> !table.isName(each)).toList();
+        List<Member> telling = members.stream()
+                .filter(each -> !table.isOnlyMemberId(bank, each.id()) || !isClearWithNoSystem(each, bank, isOwn))
+                .toList();
+        var cells = new ArrayList<String>();
+        for (Member member : members) {
+            if (member.id().equals(Qualifier.ANY) || !telling.stream().allMatch(member::equals)) continue;
+            if (!member.system().isEmpty()) cells.add(DirectoryRows.agentCell(member.system(), member.id()));
+            if (isClearWithNoSystem(member, bank, isOwn)) cells.add(DirectoryRows.agentCell("", member.id()));
+        }
+        if (telling.isEmpty() && Identifiers.isBic(agent.bic())) cells.add(DirectoryRows.agentCell("", agent.bic()));
+        if (!isOwn) return cells;
+        if (telling.isEmpty() && (agent.bic().isEmpty() || table.isOnlyBic(bank, agent.bic()))) cells.add("");
+        cells.add(Qualifier.ANY);
+        return cells;
+    }
+
+    /// Whether this bank's rows can mean no other member by this id alone.
+    private boolean isClearWithNoSystem(Member member, int bank, boolean isOwn) {
+        Set<String> systems = directory.agents().systemsOf(bank, member.id());
+        boolean isPlaced =
+                member.isAtHome(currency) || systems.contains(member.system()) || (isOwn && systems.contains(""));
+        systems.add(member.system());
+        systems.remove("");
+        return isPlaced && systems.size() <= 1;
+    }
+
+    private @Nullable AccountId inLedgerSpelling(String identifier) {
+        try {
+            return AccountId.parse(identifier, directory.agents()::bankNamed);
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+}
