@@ -33,7 +33,7 @@ public final class PublicFiles {
 
     /// Replaces the file in one durable step, and prints its path as the command's result.
     public static void publish(Path file, byte[] content) throws IOException {
-        DurableFiles.replace(file, content);
+        DurableFiles.replaceAmongOthers(file, content);
         Terminal.out().println(file);
     }
 }

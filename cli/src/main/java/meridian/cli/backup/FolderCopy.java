@@ -1,6 +1,7 @@
 package meridian.cli.backup;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -73,14 +74,22 @@ final class FolderCopy {
         FileTime changed = Files.getLastModifiedTime(source);
         if (isSame(copy, source, changed)) return false;
         Files.deleteIfExists(copy);
-        if (earlier != null && isSame(earlier.resolve(file), source, changed)) {
-            Files.createLink(copy, earlier.resolve(file));
-        } else {
+        if (earlier == null || !isSame(earlier.resolve(file), source, changed) || !link(copy, earlier.resolve(file))) {
             DurableFiles.copy(source, copy);
             Files.setLastModifiedTime(copy, changed);
         }
         files.add(file);
         return true;
+    }
+
+    /// False where it cannot be done, as across file systems.
+    private static boolean link(Path name, Path existing) throws IOException {
+        try {
+            Files.createLink(name, existing);
+            return true;
+        } catch (FileSystemException _) {
+            return false;
+        }
     }
 
     private void discard(List<String> names) throws IOException {

@@ -46,13 +46,14 @@ public final class NodeCommand extends CommandGroup {
 
     @Command(
             name = "backup",
-            description = "Copy a node's data, without its voting key, to a new folder, and check it.")
+            description = "Copy a node's data, without its voting key, to a new or empty folder, and check it.")
     void backUp(
             @Mixin Target target,
             @Option(
                             names = "--since",
                             paramLabel = "EARLIER",
-                            description = "An earlier backup on the same file system, to share unchanged files with.")
+                            description =
+                                    "An earlier backup. On the same file system, unchanged files are shared with it.")
                     @Nullable
                     Path earlier)
             throws IOException {

@@ -1,6 +1,7 @@
 package meridian.cli.cluster;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -58,12 +59,18 @@ public record Cluster(Path dir, ClusterFile file) {
         }
     }
 
+    /// A folder with no process, such as the one in which a bank keeps its governance key offline.
+    public static Cluster ofGenesisAlone(Path dir, Path genesis) {
+        String path = genesis.toAbsolutePath().toString();
+        return new Cluster(
+                dir,
+                new ClusterFile(ClusterFile.VERSION, path, 0, 0, false, null, null, List.of(), List.of(), List.of()));
+    }
+
     /// Writes `cluster.json` in one step, for its owner alone, since it holds tokens.
     public void save() throws IOException {
-        Path partial = dir.resolve(ClusterFile.NAME + ".new");
-        Files.deleteIfExists(partial);
-        SecretFiles.create(partial, JSON.writeValueAsString(file));
-        DurableFiles.move(partial, dir.resolve(ClusterFile.NAME));
+        byte[] text = (JSON.writeValueAsString(file) + "\n").getBytes(StandardCharsets.UTF_8);
+        DurableFiles.replace(dir.resolve(ClusterFile.NAME), text, SecretFiles.ownerOnly());
     }
 
     public Path genesisFile() {

@@ -22,7 +22,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "status",
         description =
-                "Show the height, the committee, each node's lag, every alarm, what is slow, and why progress has stopped.")
+                "Show the height, the committee, each process's lag and build, every alarm, what is slow, and why progress has stopped.")
 public final class StatusCommand implements Subcommand {
 
     @Mixin
@@ -37,19 +37,22 @@ public final class StatusCommand implements Subcommand {
         try (var http = new ClusterHttp(cluster)) {
             JsonNode status = new Survey(cluster, http).toJson();
             if (json) Terminal.out().println(status.toPrettyString());
-            else print(status, Terminal.out());
+            else print(status, cluster.gateways().size() == 1, Terminal.out());
         }
         return 0;
     }
 
-    private static void print(JsonNode status, PrintWriter out) {
-        if (!status.path("committee").isEmpty()) {
+    private static void print(JsonNode status, boolean isOneBanks, PrintWriter out) {
+        if (status.path("epoch").asLong() > 0)
             out.println("Height " + status.path("height") + ", epoch " + status.path("epoch"));
-            out.println("Committee: " + listed(status.path("committee")));
-        }
+        if (!status.path("committee").isEmpty()) out.println("Committee: " + listed(status.path("committee")));
         JsonNode stall = status.path("stalled");
         if (stall.isObject()) {
-            out.println("STOPPED (" + text(stall, "reason") + "): " + text(stall, "detail"));
+            // The other banks' nodes may well be running.
+            boolean isUnseen = isOneBanks
+                    && text(stall, "reason").equals(Survey.NO_NODE)
+                    && status.path("gateways").valueStream().noneMatch(StatusCommand::isUp);
+            out.println((isUnseen ? "UNKNOWN (" : "STOPPED (") + text(stall, "reason") + "): " + text(stall, "detail"));
             if (!stall.path("call").isEmpty()) out.println("Banks to call: " + listed(stall.path("call")));
         }
         for (JsonNode alarm : status.path("alarms"))
@@ -97,7 +100,7 @@ public final class StatusCommand implements Subcommand {
 
     private static List<List<String>> rowsOf(JsonNode status) {
         var rows = new ArrayList<List<String>>();
-        rows.add(List.of("NAME", "BANK", "ROLE", "HEIGHT", "LAG", "STATE"));
+        rows.add(List.of("NAME", "BANK", "ROLE", "HEIGHT", "LAG", "BUILD", "RULES", "STATE"));
         for (JsonNode node : status.path("nodes")) {
             rows.add(List.of(
                     text(node, "name"),
@@ -105,13 +108,23 @@ public final class StatusCommand implements Subcommand {
                     text(node, "role"),
                     text(node, "height"),
                     text(node, "lag"),
+                    text(node, "build"),
+                    text(node, "rules_known"),
                     stateOf(node)));
         }
         for (JsonNode gateway : status.path("gateways")) {
             String state = gateway.path("serving").asBoolean()
                     ? "up"
                     : isUp(gateway) ? "up, not serving: " + text(gateway, "problem") : down(gateway);
-            rows.add(List.of(text(gateway, "name"), "", "gateway", "", "", state));
+            rows.add(List.of(
+                    text(gateway, "name"),
+                    "",
+                    "gateway",
+                    "",
+                    "",
+                    text(gateway, "build"),
+                    text(gateway, "rules_known"),
+                    state));
         }
         return rows;
     }
@@ -119,8 +132,8 @@ public final class StatusCommand implements Subcommand {
     private static void printAligned(List<List<String>> rows, PrintWriter out) {
         IntUnaryOperator width = column ->
                 rows.stream().mapToInt(row -> row.get(column).length()).max().orElseThrow();
-        String format = "%%-%ds  %%-%ds  %%-%ds  %%%ds  %%%ds  %%s"
-                .formatted(IntStream.range(0, 5).map(width).boxed().toArray());
+        String format = "%%-%ds  %%-%ds  %%-%ds  %%%ds  %%%ds  %%-%ds  %%%ds  %%s"
+                .formatted(IntStream.range(0, 7).map(width).boxed().toArray());
         rows.forEach(row -> out.println(format.formatted(row.toArray())));
     }
 

@@ -16,6 +16,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.json.Json;
 import meridian.protocol.wire.MalformedException;
+import meridian.server.metrics.Build;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,9 +31,11 @@ public final class Survey {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     private static final long POLL_NANOS = 5_000_000;
     private static final int CURRENT_WITHIN_BLOCKS = 100;
+    static final String NO_NODE = "no_node_answers";
 
     private final Cluster cluster;
     private final Map<Entry, JsonNode> reports = new LinkedHashMap<>();
+    private final Map<Entry, JsonNode> gatewayReports = new LinkedHashMap<>();
     private final Map<Entry, HttpResponse<byte[]>> gatewayHealth = new LinkedHashMap<>();
 
     /// The report of the node that is furthest ahead, or an empty object.
@@ -41,13 +44,18 @@ public final class Survey {
     public Survey(Cluster cluster, ClusterHttp http) {
         this.cluster = cluster;
         var asked = new LinkedHashMap<Entry, CompletableFuture<Optional<HttpResponse<byte[]>>>>();
-        cluster.nodes().forEach(node -> asked.put(node, http.probe(node, "/v1/status", TIMEOUT)));
-        cluster.gatewayProcesses().forEach(gateway -> asked.put(gateway, http.probe(gateway, "/health", TIMEOUT)));
+        var health = new LinkedHashMap<Entry, CompletableFuture<Optional<HttpResponse<byte[]>>>>();
+        cluster.processes().forEach(process -> asked.put(process, http.probe(process, "/v1/status", TIMEOUT)));
+        cluster.gatewayProcesses().forEach(gateway -> health.put(gateway, http.probe(gateway, "/health", TIMEOUT)));
         boolean hasTls =
                 asked.keySet().stream().anyMatch(process -> process.url().startsWith("https:"));
-        awaitAnswers(asked.values(), hasTls ? FIRST_ANSWER_OVER_TLS : FIRST_ANSWER);
+        awaitAnswers(
+                Stream.concat(asked.values().stream(), health.values().stream()).toList(),
+                hasTls ? FIRST_ANSWER_OVER_TLS : FIRST_ANSWER);
         asked.forEach(
                 (process, answer) -> answer.getNow(Optional.empty()).ifPresent(response -> record(process, response)));
+        health.forEach((gateway, answer) ->
+                answer.getNow(Optional.empty()).ifPresent(response -> gatewayHealth.put(gateway, response)));
         freshest = reports.values().stream()
                 .max(Comparator.comparingLong(report -> report.path("height").asLong(0)))
                 .orElseGet(Json::object);
@@ -64,8 +72,8 @@ public final class Survey {
     }
 
     private void record(Entry process, HttpResponse<byte[]> response) {
-        if (process.kind() == ProcessKind.GATEWAY) gatewayHealth.put(process, response);
-        else if (response.statusCode() == 200) reports.put(process, Json.parse(response.body()));
+        if (response.statusCode() != 200) return;
+        (process.kind() == ProcessKind.GATEWAY ? gatewayReports : reports).put(process, Json.parse(response.body()));
     }
 
     public long height() {
@@ -94,6 +102,21 @@ public final class Survey {
         return Optional.ofNullable(reports.get(node));
     }
 
+    /// That of a node or gateway, if it answered.
+    public Optional<Build> buildOf(Entry process) {
+        return Optional.ofNullable(reports.getOrDefault(process, gatewayReports.get(process)))
+                .map(Build::reportedIn);
+    }
+
+    /// The report of a gateway that sees the ledger go on, where every node here is down or has been left behind.
+    private Optional<JsonNode> pastTheNodes() {
+        if (!reports.isEmpty() && !freshest.hasNonNull("stalled")) return Optional.empty();
+        return gatewayReports.values().stream()
+                .filter(report -> report.path("quorum").asBoolean(false))
+                .filter(report -> report.path("height").asLong(0) > height())
+                .max(Comparator.comparingLong(report -> report.path("height").asLong(0)));
+    }
+
     /// Whether it answered, and is within a moment of the top.
     public boolean isCurrent(Entry node) {
         return reportOf(node)
@@ -113,9 +136,9 @@ public final class Survey {
     /// Why progress has stopped, or a null node. Members know best, and one that is cut off or starting must not be
     /// taken for the ledger, so it has stopped only if none of the nodes at the top sees progress.
     private JsonNode stall() {
-        if (reports.isEmpty()) {
-            return Json.object().put("reason", "no_node_answers").put("detail", "no node is running or within reach");
-        }
+        if (pastTheNodes().isPresent()) return Json.object().nullNode();
+        if (reports.isEmpty())
+            return Json.object().put("reason", NO_NODE).put("detail", "no node is running or within reach");
         if (!freshest.hasNonNull("stalled")) return Json.object().nullNode();
         return reports.entrySet().stream()
                 .filter(report -> roleOf(report.getKey()).equals("core"))
@@ -135,7 +158,14 @@ public final class Survey {
                 .map(health -> Json.object()
                         .put("code", "cannot_pay")
                         .put("detail", health.getKey().name() + ": " + errorIn(health.getValue(), "message")));
-        return Stream.<JsonNode>concat(ofNodes, ofGateways).distinct().toList();
+        var ofFolder = pastTheNodes().stream()
+                .filter(_ -> !cluster.nodes().isEmpty())
+                .map(_ -> Json.object()
+                        .put("code", "no_node_follows")
+                        .put("detail", "a gateway here sees the ledger run, but no node here follows it"));
+        return Stream.<JsonNode>concat(ofNodes, Stream.concat(ofGateways, ofFolder))
+                .distinct()
+                .toList();
     }
 
     /// The report of the member that is furthest ahead. It has the others' vitals too, and other nodes have none.
@@ -157,7 +187,10 @@ public final class Survey {
 
     /// What `status --json` prints.
     public ObjectNode toJson() {
-        ObjectNode json = Json.object().put("height", height()).put("epoch", epoch());
+        JsonNode top = pastTheNodes().orElse(freshest);
+        ObjectNode json = Json.object()
+                .put("height", top.path("height").asLong(0))
+                .put("epoch", top.path("epoch").asLong(0));
         committee().forEach(json.putArray("committee")::add);
         json.set("stalled", stall());
         json.putArray("alarms").addAll(alarms());
@@ -176,8 +209,12 @@ public final class Survey {
         ObjectNode json = Json.object().put("name", node.name()).put("bank", node.bank());
         json.put("up", report != null).put("role", roleOf(node));
         json.putNull("height").putNull("lag").putNull("state_root");
+        putBuild(node, json);
         if (report == null) return withWhyItStopped(node, json);
-        json.put("lag", height() - report.path("height").asLong(0));
+        json.put(
+                "lag",
+                pastTheNodes().orElse(freshest).path("height").asLong(0)
+                        - report.path("height").asLong(0));
         for (Map.Entry<String, JsonNode> field : report.properties()) {
             if (!List.of("name", "role", "roles", "committee").contains(field.getKey())) {
                 json.set(field.getKey(), field.getValue());
@@ -192,8 +229,14 @@ public final class Survey {
                 .put("name", gateway.name())
                 .put("up", health != null)
                 .put("serving", health != null && health.statusCode() == 200);
+        putBuild(gateway, json);
         if (health == null) return withWhyItStopped(gateway, json);
         return health.statusCode() == 200 ? json : json.put("problem", errorIn(health, "error"));
+    }
+
+    private void putBuild(Entry process, ObjectNode json) {
+        json.putNull("build").putNull("rules_known");
+        buildOf(process).ifPresent(build -> build.addTo(json));
     }
 
     private ObjectNode withWhyItStopped(Entry process, ObjectNode json) {

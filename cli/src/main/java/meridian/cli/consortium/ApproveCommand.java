@@ -4,9 +4,11 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import meridian.cli.PublicFiles;
+import meridian.cli.CommandFailure;
+import meridian.cli.SharedFile;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.protocol.roster.Approval;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -21,16 +23,22 @@ public final class ApproveCommand implements Subcommand {
     Path file = Path.of("");
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         OwnBank own = bank.open();
         ProposalFile proposed = ProposalFile.read(file, own.domain());
+        own.noteKeyThatWaits();
         Review.requirePresentForm(proposed.proposal());
         Review.check(proposed.proposal().change(), own.cluster());
         Terminal.note(own.name() + " approves, until "
                 + Instant.ofEpochMilli(proposed.proposal().expiresMillis()) + ": "
                 + proposed.proposal().change().describe());
-        PublicFiles.publish(
-                file, proposed.with(own.approve(proposed.proposal())).toJson());
+        Approval approval = own.approve(proposed.proposal());
+        SharedFile.add(file, real -> {
+            ProposalFile now = ProposalFile.read(real, own.domain());
+            if (!now.proposal().equals(proposed.proposal()))
+                throw new CommandFailure(file + " has just been replaced by another proposal, which is not approved");
+            return now.with(approval).toJson();
+        });
         return 0;
     }
 }

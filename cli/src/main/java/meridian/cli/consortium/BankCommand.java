@@ -2,12 +2,10 @@ package meridian.cli.consortium;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
-import meridian.cli.Terminal;
-import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.ClusterOption;
 import meridian.cli.cluster.RemovedNodes;
 import meridian.protocol.act.Change;
 import meridian.protocol.crypto.PublicKey;
@@ -21,12 +19,17 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "bank", description = "Change your own bank's keys and nodes, which needs nobody's approval.")
 public final class BankCommand extends CommandGroup {
+    private interface Job {
+        void run() throws IOException, InterruptedException;
+    }
 
     @Command(
             name = "rotate-key",
             description = "Replace a key while payments flow. If it is interrupted, run it again.")
     void rotateKey(
             @Mixin BankOption bank,
+            @Mixin Carriage carriage,
+            @Mixin Carriage.Sequel sequel,
             @Option(
                             names = "--keep-old",
                             description =
@@ -35,68 +38,113 @@ public final class BankCommand extends CommandGroup {
             @Parameters(paramLabel = "KIND", description = "payment, gateway, treasury or governance")
                     Change.KeyKind kind)
             throws IOException, InterruptedException {
-        new KeyRotation(bank.open()).rotate(kind, keepsOld);
+        var rotation = new KeyRotation(bank.open());
+        if (sequel.isAskedFor(carriage)) rotation.takeUp(kind);
+        else if (carriage.isByFile()) rotation.signInto(carriage, kind);
+        else orByFile(() -> rotation.rotate(kind, keepsOld));
     }
 
     @Command(
             name = "revoke-key",
             description = "Revoke a payment, gateway or treasury key at once. 'meridian roster banks' lists them.")
-    void revokeKey(@Mixin BankOption bank, @Parameters(paramLabel = "PUBLIC_KEY") String key)
+    void revokeKey(@Mixin BankOption bank, @Mixin Carriage carriage, @Parameters(paramLabel = "PUBLIC_KEY") String key)
             throws IOException, InterruptedException {
         OwnBank own = bank.open();
+        PublicKey revoked = PublicKey.fromHex(key);
         Bank listed = OwnNodes.bestKnownRoster(own.cluster()).bankNamed(own.name());
         if (listed != null && listed.suspended()) {
             throw new CommandFailure(own.name()
                     + " is suspended, so the key cannot pay; before it is reinstated, have the banks enact 'meridian propose revoke-key "
                     + own.name() + " " + key + "'");
         }
-        own.enact(new Change.RevokeKey(own.name(), PublicKey.fromHex(key)));
+        orByFile(() -> carriage.carry(own, new Change.RevokeKey(own.name(), revoked)));
+        // Or a rotation by file would put it in force again.
+        for (var kind : List.of(Change.KeyKind.PAYMENT, Change.KeyKind.GATEWAY, Change.KeyKind.TREASURY))
+            new ChangingKey(own.keyFile(kind)).abandon(revoked);
     }
 
     @Command(
             name = "rotate-node-key",
             description = "Replace a node's identity key, and restart the node if it is running.")
-    void rotateNodeKey(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
+    void rotateNodeKey(
+            @Mixin BankOption bank,
+            @Mixin Carriage carriage,
+            @Mixin Carriage.Sequel sequel,
+            @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        new NodeChanges(dir.open(), node).rotateIdentity();
+        OwnBank own = bank.owning(node);
+        if (sequel.isAskedFor(carriage)) new NodeChanges(own, node).takeUpIdentity();
+        else if (carriage.isByFile()) NodeChanges.signIdentityInto(carriage, own, node);
+        else orByFile(() -> new NodeChanges(own, node).rotateIdentity());
     }
 
     @Command(
             description =
                     "Change the address at which the others reach a node, and restart it there if its port changes.")
     void move(
-            @Mixin ClusterOption dir,
+            @Mixin BankOption bank,
+            @Mixin Carriage carriage,
+            @Mixin Carriage.Sequel sequel,
             @Parameters(paramLabel = "NODE") String node,
             @Parameters(paramLabel = "HOST:PORT") String address)
             throws IOException, InterruptedException {
-        new NodeChanges(dir.open(), node).move(Address.parse(address));
+        OwnBank own = bank.owning(node);
+        Address to = Address.parse(address);
+        if (sequel.isAskedFor(carriage)) {
+            new NodeChanges(own, node).takeUpAddress(to);
+        } else if (carriage.isByFile()) {
+            carriage.carry(own, new Change.MoveNode(node, to));
+            Carriage.Sequel.announce("in the node's folder");
+        } else {
+            orByFile(() -> new NodeChanges(own, node).move(to));
+        }
     }
 
     @Command(name = "hand-over", description = "Rest a node for maintenance, and wait until a standby has its seat.")
-    void handOver(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
+    void handOver(@Mixin BankOption bank, @Mixin Carriage carriage, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        OwnBank.owning(dir.open(), node).enact(new Change.RestNode(node, true));
-        try (var nodes = new OwnNodes(dir.open())) {
-            if (!nodes.awaitRoster(roster -> !roster.isSeated(node))) {
-                throw new CommandFailure(
-                        node + " keeps its seat until a standby is ready, so leave it running; see 'meridian status'");
-            }
+        OwnBank own = bank.owning(node);
+        orByFile(() -> carriage.carry(own, new Change.RestNode(node, true)));
+        if (carriage.isByFile()) return;
+        try (var nodes = new OwnNodes(own.cluster())) {
+            nodes.awaitHandOver(node);
         }
-        Terminal.note(node + " holds no seat, and takes none until 'meridian bank resume " + node + "'");
     }
 
     @Command(description = "Return a rested node to service, as a standby.")
-    void resume(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
+    void resume(@Mixin BankOption bank, @Mixin Carriage carriage, @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        OwnBank.owning(dir.open(), node).enact(new Change.RestNode(node, false));
+        orByFile(() -> carriage.carry(bank.owning(node), new Change.RestNode(node, false)));
     }
 
     @Command(
             name = "remove-node",
             description = "Remove one of your standbys or watchers, which revokes its keys and stops it.")
-    void removeNode(@Mixin ClusterOption dir, @Parameters(paramLabel = "NODE") String node)
+    void removeNode(
+            @Mixin BankOption bank,
+            @Mixin Carriage carriage,
+            @Mixin Carriage.Sequel sequel,
+            @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        Cluster cluster = dir.open();
-        if (!RemovedNodes.has(cluster, node)) new NodeChanges(cluster, node).remove();
+        if (!carriage.isByFile() && RemovedNodes.has(bank.dir.open(), node)) return;
+        OwnBank own = bank.owning(node);
+        if (sequel.isAskedFor(carriage)) {
+            var _ = Carriage.Sequel.require(own, roster -> roster.node(node) == null);
+            RemovedNodes.drop(own.cluster(), own.cluster().node(node));
+        } else if (carriage.isByFile()) {
+            carriage.carry(own, new Change.RemoveNode(node));
+            Carriage.Sequel.announce("in the node's folder");
+        } else {
+            orByFile(() -> new NodeChanges(own, node).remove());
+        }
+    }
+
+    /// A bank may have no node left, as after a break-in, which is when it most needs these acts.
+    private static void orByFile(Job job) throws IOException, InterruptedException {
+        try {
+            job.run();
+        } catch (OwnNodes.NoneServes e) {
+            throw new CommandFailure(e.getMessage() + ", or add --out FILE and have any other bank enact that", e);
+        }
     }
 }

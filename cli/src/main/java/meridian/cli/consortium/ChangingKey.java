@@ -13,6 +13,8 @@ import meridian.transport.process.StartupException;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
 /// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
+///
+/// If the file is a symbolic link into a vault, the link stays, and every secret is written beside its target.
 public record ChangingKey(Path file) {
     Signer next() throws IOException {
         Path next = sibling(".next");
@@ -44,7 +46,7 @@ public record ChangingKey(Path file) {
     }
 
     void adopt() throws IOException {
-        DurableFiles.move(sibling(".next"), file);
+        putInPlace(sibling(".next"));
     }
 
     /// The old key stays in the file, below the new one.
@@ -89,7 +91,7 @@ public record ChangingKey(Path file) {
             noteAsFormer();
             if (!hasNext()) copyTo(".next");
         }
-        DurableFiles.move(sibling(".old"), file);
+        putInPlace(sibling(".old"));
     }
 
     private void noteAsFormer() throws IOException {
@@ -100,7 +102,26 @@ public record ChangingKey(Path file) {
         DurableFiles.replace(sibling(suffix), Files.readAllBytes(file), SecretFiles.ownerOnly());
     }
 
-    private Path sibling(String suffix) {
-        return file.resolveSibling(file.getFileName() + suffix);
+    /// A copy where the two lie apart, since they may be on different file systems.
+    private void putInPlace(Path other) throws IOException {
+        Path target = DurableFiles.targetOf(file);
+        if (target.resolveSibling("").equals(other.resolveSibling(""))) {
+            DurableFiles.move(other, target);
+        } else {
+            DurableFiles.replace(target, Files.readAllBytes(other), SecretFiles.ownerOnly());
+            DurableFiles.delete(other);
+        }
+    }
+
+    Path nextFile() throws IOException {
+        return sibling(".next");
+    }
+
+    /// One that is beside the link already counts: an earlier release left it there, or an operator brought it.
+    private Path sibling(String suffix) throws IOException {
+        Path besideLink = file.resolveSibling(file.getFileName() + suffix);
+        if (Files.exists(besideLink)) return besideLink;
+        Path target = DurableFiles.targetOf(file);
+        return target.resolveSibling(target.getFileName() + suffix);
     }
 }

@@ -9,6 +9,7 @@ import meridian.cli.Subcommand;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.SigningDomain;
@@ -17,7 +18,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @AutoService(Subcommand.class)
-@Command(name = "enact", description = "Put an approved proposal on the ledger, and wait until it takes effect.")
+@Command(
+        name = "enact",
+        description =
+                "Put an approved proposal, or a bank's signed act, on the ledger, and wait until it takes effect.")
 public final class EnactCommand implements Subcommand {
     @Mixin
     ClusterOption dir = new ClusterOption();
@@ -45,6 +49,8 @@ public final class EnactCommand implements Subcommand {
                 Approvals.valid(offered, proposal, OwnNodes.stateOf(cluster).roster(), domain);
         try (var nodes = new OwnNodes(cluster)) {
             nodes.enact(new Act.Governance(proposal, approvals));
+            if (proposal.change() instanceof Change.RestNode(var node, var resting) && resting)
+                nodes.awaitHandOver(node);
         }
         return 0;
     }

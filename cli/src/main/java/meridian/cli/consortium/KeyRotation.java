@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.BankTokens;
@@ -26,6 +27,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ final class KeyRotation {
     ///
     /// @param keepsOld whether it stays in force even then, for a gateway that this folder does not know
     void rotate(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
-        boolean isOnlyOne = kind == Change.KeyKind.GOVERNANCE || kind == Change.KeyKind.TREASURY;
+        boolean isOnlyOne = isOnlyOne(kind);
         if (keepsOld && isOnlyOne) throw new CommandFailure("a bank has one key of that kind, so none can be kept");
         if (!keepsOld && !isOnlyOne) requireGatewaysToRead(kind);
         // A gateway reloads both of its keys or neither. So if both are out of force, neither can be replaced alone.
@@ -59,6 +61,70 @@ final class KeyRotation {
         PublicKey adopted = replace(kind, keepsOld);
         if (otherKey != null) finish(otherKey, other, keepsOld);
         if (!isOnlyOne) finish(adopted, kind, keepsOld);
+    }
+
+    /// Makes the new key, and signs the act that adds it. Run again, it signs for the same key.
+    void signInto(Carriage file, Change.KeyKind kind) throws IOException, InterruptedException {
+        file.requireNewFile();
+        var _ = KeyFile.read(own.governanceKey());
+        var key = new ChangingKey(own.keyFile(kind));
+        List<PublicKey> inForce = KnownRoster.current(cluster)
+                .map(roster -> own.inForce(kind, roster))
+                .orElse(List.of());
+        if (key.hasNext() && inForce.contains(key.next().key()))
+            throw new CommandFailure("the key in " + key.nextFile() + " is in force; take it up with --enacted");
+        if (inForce.size() == Bank.MAX_KEYS_OF_A_KIND)
+            throw new CommandFailure("two keys of that kind are in force; see 'meridian bank revoke-key'");
+        file.carry(own, addition(kind, key.next()));
+        Carriage.Sequel.announce(
+                own.isOffline() && !isOnlyOne(kind)
+                        ? "in the bank's folder, with " + key.nextFile() + " moved beside the key there, and"
+                        : "again");
+    }
+
+    /// Takes up the key of [#signInto]. The old one stays in force, since its revocation takes another act.
+    void takeUp(Change.KeyKind kind) throws IOException, InterruptedException {
+        var key = new ChangingKey(own.keyFile(kind));
+        if (own.isOffline() && !isOnlyOne(kind))
+            throw new CommandFailure("run this in the bank's folder, where its gateways read that key");
+        // It may have stopped between the file and the gateways.
+        boolean isAdopted = !key.hasNext();
+        if (isAdopted && isOnlyOne(kind)) throw new CommandFailure("there is no " + key.nextFile() + " to take up");
+        PublicKey fresh =
+                isAdopted ? KeyFile.read(key.file()).key() : key.next().key();
+        Optional<Roster> roster =
+                Carriage.Sequel.require(own, shown -> own.inForce(kind, shown).contains(fresh));
+        if (isAdopted) Terminal.note("There is no " + key.nextFile() + ", so " + key.file() + " stays as it is");
+        List<PublicKey> others = roster.isPresent()
+                ? own.inForce(kind, roster.get())
+                : key.isLost() ? List.of() : List.of(KeyFile.read(key.file()).key());
+        if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), key.file());
+        if (!isAdopted) adopt(key, kind);
+        if (kind == Change.KeyKind.PAYMENT) SaltFile.attach(own.name(), key.file());
+        Terminal.out().println(key.file() + " holds the key " + fresh);
+        if (isOnlyOne(kind)) return;
+        reloadGateways(kind).forEach((gateway, inUse) -> {
+            if (!inUse.equals(fresh))
+                Terminal.note(gateway + " still uses the key " + inUse + ": give it a copy of " + key.file());
+        });
+        others.stream()
+                .filter(old -> !old.equals(fresh))
+                .forEach(old -> Terminal.note("Once every gateway has the new key, run 'meridian bank revoke-key " + old
+                        + " --out FILE', and have that enacted"));
+    }
+
+    private static boolean isOnlyOne(Change.KeyKind kind) {
+        return kind == Change.KeyKind.GOVERNANCE || kind == Change.KeyKind.TREASURY;
+    }
+
+    private Change.AddKey addition(Change.KeyKind kind, Signer fresh) {
+        return new Change.AddKey(own.name(), kind, ProvenKey.of(fresh, own.name(), own.domain()));
+    }
+
+    private static void adopt(ChangingKey key, Change.KeyKind kind) throws IOException {
+        // A restart ceremony may count the keys of an earlier roster.
+        if (kind == Change.KeyKind.GOVERNANCE) key.adoptAndKeepOld();
+        else key.adopt();
     }
 
     /// Returns the key that is then in the file and in force.
@@ -77,11 +143,9 @@ final class KeyRotation {
             boolean earlierRotationUnfinished = inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND;
             if (earlierRotationUnfinished && keepsOld) throw twoInForce();
             if (earlierRotationUnfinished) makeRoom(kind);
-            own.enact(new Change.AddKey(own.name(), kind, ProvenKey.of(fresh, own.name(), own.domain())));
+            own.enact(addition(kind, fresh));
         }
-        // A restart ceremony may count the keys of an earlier roster.
-        if (kind == Change.KeyKind.GOVERNANCE) key.adoptAndKeepOld();
-        else key.adopt();
+        adopt(key, kind);
         return fresh.key();
     }
 
@@ -122,16 +186,15 @@ final class KeyRotation {
         Path replaced = located(own.keyFile(kind));
         for (HostedBank bank : GatewaySettings.read(cluster.settingsOf(gateway)).banks()) {
             Path read = kind == Change.KeyKind.PAYMENT ? bank.paymentKey() : bank.gatewayKey();
-            boolean isRight = !bank.bank().equals(own.name())
-                    || located(read).equals(replaced)
-                    || read.toRealPath().equals(replaced);
+            boolean isRight = !bank.bank().equals(own.name()) || located(read).equals(replaced);
             if (!isRight) return read.toString();
         }
         return null;
     }
 
-    /// The name that a rename would replace, which for a link is the link itself.
-    private static Path located(Path file) throws IOException {
+    /// The file that a rotation rewrites, which for a link is its target.
+    private static Path located(Path link) throws IOException {
+        Path file = DurableFiles.targetOf(link);
         return file.toAbsolutePath().resolveSibling(".").toRealPath().resolve(file.getFileName());
     }
 

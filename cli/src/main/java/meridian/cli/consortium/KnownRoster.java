@@ -11,6 +11,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ConfirmedRoster;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
+import meridian.replica.membership.MembershipState;
 
 /// The roster by which a command reads accounts. It never comes from `roster.json`, which nothing proves.
 ///
@@ -23,7 +24,28 @@ public record KnownRoster(Roster roster, boolean isCurrent) {
         return new KnownRoster(OwnNodes.bestKnownRoster(cluster), false);
     }
 
-    /// The same, or that of the genesis once `limit` has passed.
+    /// Empty unless a gateway here sees a quorum, or a node here is up to date.
+    static Optional<Roster> current(Cluster cluster) throws IOException {
+        Optional<Roster> confirmed = ConfirmedRoster.ask(cluster).map(RosterFile::roster);
+        if (confirmed.isPresent()) return confirmed;
+        try (var nodes = new OwnNodes(cluster)) {
+            return nodes.areCurrent() ? nodes.state().map(MembershipState::roster) : Optional.empty();
+        }
+    }
+
+    /// That of a node here, or else of a gateway here. Empty if none answers.
+    static Optional<Roster> seen(Cluster cluster) throws IOException {
+        try (var nodes = new OwnNodes(cluster)) {
+            Optional<Roster> own = nodes.state().map(MembershipState::roster);
+            return own.isPresent() ? own : ConfirmedRoster.ask(cluster).map(RosterFile::roster);
+        }
+    }
+
+    static Roster requireSeen(Cluster cluster) throws IOException {
+        return seen(cluster).orElseThrow(() -> OwnNodes.noneServes(cluster));
+    }
+
+    /// As [#of], or that of the genesis once `limit` has passed.
     public static KnownRoster within(Duration limit, Cluster cluster) throws IOException, InterruptedException {
         var asking = new FutureTask<>(() -> of(cluster));
         Thread.startVirtualThread(asking);

@@ -14,6 +14,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.layout.BankFolder;
 import meridian.node.NodeSettings;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Node;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,17 @@ import org.jspecify.annotations.Nullable;
 public record LastMove(Cluster cluster, Entry node) {
     void note(Address to) throws IOException {
         DurableFiles.replace(file(), (to + "\n").getBytes(UTF_8));
+    }
+
+    /// Where the others called the node before a move that is not noted yet.
+    Address addressBefore() throws IOException {
+        if (Files.exists(file())) return address();
+        Node founding = cluster.genesis().roster().node(node.name());
+        if (founding != null) return founding.address();
+        Address listen = listen();
+        return listen != null
+                ? listen
+                : KnownRoster.requireSeen(cluster).requireNode(node.name()).address();
     }
 
     /// Whether a move, finished or not, keeps it from being reached there.

@@ -70,13 +70,74 @@ final class NodeChanges {
     private final Entry node;
 
     NodeChanges(Cluster cluster, String name) throws IOException {
-        this.cluster = cluster;
-        this.own = OwnBank.owning(cluster, name);
+        this(OwnBank.owning(cluster, name), name);
+    }
+
+    NodeChanges(OwnBank own, String name) {
+        this.cluster = own.cluster();
+        this.own = own;
         this.node = cluster.node(name);
     }
 
+    /// Makes the new key, and signs the act that names it. Run again, it signs for the same key.
+    static void signIdentityInto(Carriage file, OwnBank own, String name) throws IOException, InterruptedException {
+        file.requireNewFile();
+        var _ = KeyFile.read(own.governanceKey());
+        ChangingKey key = own.isOffline()
+                ? new ChangingKey(own.folder().resolve(name + ".identity.key"))
+                : new NodeChanges(own, name).identityKey();
+        file.carry(own, new Change.ReplaceNodeKey(name, ProvenKey.of(key.next(), name, own.domain())));
+        Carriage.Sequel.announce(
+                own.isOffline()
+                        ? "in the bank's folder, with " + key.nextFile() + " moved to " + name
+                                + "/identity.key.next, and"
+                        : "again");
+    }
+
+    /// Takes up the key of [#signIdentityInto].
+    void takeUpIdentity() throws IOException, InterruptedException {
+        ChangingKey key = identityKey();
+        if (!key.hasNext()) throw new CommandFailure("there is no " + key.nextFile() + " to take up");
+        PublicKey fresh = key.next().key();
+        var _ = Carriage.Sequel.require(
+                own, roster -> roster.requireNode(node.name()).identityKey().equals(fresh));
+        takeUp(() -> {
+            key.adoptOnTrial();
+            key.confirm();
+        });
+        Terminal.out().println(key.file() + " holds the key " + fresh);
+    }
+
+    /// For a move that another bank has enacted. The node may not know of it, or of the address that it had.
+    void takeUpAddress(Address to) throws IOException, InterruptedException {
+        var _ = Carriage.Sequel.require(
+                own, roster -> roster.requireNode(node.name()).address().equals(to));
+        var last = new LastMove(cluster, node);
+        Address from = last.addressBefore();
+        var before = new Before(
+                from,
+                Objects.requireNonNullElse(
+                        NodeSettings.read(cluster.settingsOf(node)).listen(), from));
+        Address next = before.listeningAfterMoveTo(to);
+        if (next.port() != before.listen().port()) OwnPorts.requireFree(cluster, node.name(), next.port());
+        if (!next.equals(before.listen())) takeUp(() -> listenOn(next));
+        last.note(to);
+        Terminal.out().println(node + " listens on " + next);
+    }
+
+    private void takeUp(Edit edit) throws IOException, InterruptedException {
+        if (isRunning()) new Processes(cluster).requireRestartable(node);
+        edit.make();
+        var restart = new NodeRestart(cluster, node);
+        if (isRunning() || restart.isUnfinished()) restart.run();
+    }
+
+    private ChangingKey identityKey() {
+        return new ChangingKey(NodeSettings.read(cluster.settingsOf(node)).identityKey());
+    }
+
     void rotateIdentity() throws IOException, InterruptedException {
-        var key = new ChangingKey(NodeSettings.read(cluster.settingsOf(node)).identityKey());
+        ChangingKey key = identityKey();
         // Before anything changes, since the key on trial may be the one in force.
         PublicKey listed =
                 OwnNodes.awaitStateOf(cluster).roster().requireNode(node.name()).identityKey();
@@ -200,7 +261,7 @@ final class NodeChanges {
                     if (!nodes.show(isInForce)) throw refusal;
                 }
                 edit.make();
-                if (wasRunning || isRunning()) restart.run();
+                if ((wasRunning || isRunning()) && !restart.run()) return;
                 if (nodes.awaitState(isInForce)) {
                     if (!isPrinted) Terminal.out().println("in force: " + change.describe());
                     return;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.act.Act;
@@ -26,8 +27,19 @@ import meridian.transport.process.KeyFile;
 import org.jspecify.annotations.Nullable;
 
 /// A bank whose private keys are in this folder.
-public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
+///
+/// @param folder has its other keys
+public record OwnBank(Cluster cluster, String name, SigningDomain domain, Path folder, Path governanceKey) {
     private static final Duration LIFE_OF_OWN_ACT = Duration.ofHours(1);
+
+    public OwnBank(Cluster cluster, String name, SigningDomain domain) {
+        this(
+                cluster,
+                name,
+                domain,
+                cluster.dir().resolve(Cluster.BANKS, name),
+                cluster.dir().resolve(Cluster.BANKS, name, "governance.key"));
+    }
 
     public static OwnBank of(Cluster cluster, String written) throws IOException {
         String name = cluster.ownBank(written);
@@ -48,12 +60,20 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
         return of(cluster, cluster.node(node).bank());
     }
 
-    public Path folder() {
-        return cluster.dir().resolve("banks", name);
+    /// Whether its gateways and nodes are in another folder.
+    boolean isOffline() {
+        return cluster.processes().isEmpty();
+    }
+
+    /// Only a folder that can see the ledger knows whether a key from `rotate-key governance --out` is in force.
+    void noteKeyThatWaits() throws IOException {
+        if (!new ChangingKey(governanceKey).hasNext()) return;
+        Terminal.note("This signs with the old governance key. If the new one is in force, it does not count: run"
+                + " 'meridian bank rotate-key governance --enacted' first");
     }
 
     Path keyFile(Change.KeyKind kind) {
-        return folder().resolve(Json.nameOf(kind) + ".key");
+        return kind == Change.KeyKind.GOVERNANCE ? governanceKey : folder.resolve(Json.nameOf(kind) + ".key");
     }
 
     public Entry gateway() {
@@ -145,12 +165,16 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain) {
     }
 
     Act.Governance signed(Change.Own change) throws IOException {
-        Proposal proposal =
-                ProposalFile.propose(change, Expiry.after(LIFE_OF_OWN_ACT, Proposal.MAX_LIFE_OF_OWN_ACT, cluster));
+        return signed(change, LIFE_OF_OWN_ACT);
+    }
+
+    Act.Governance signed(Change.Own change, Duration life) throws IOException {
+        Proposal proposal = ProposalFile.propose(change, Expiry.after(life, Proposal.MAX_LIFE_OF_OWN_ACT, cluster));
+        boolean isReplacement = change instanceof Change.AddKey added && added.kind() == Change.KeyKind.GOVERNANCE;
+        if (!isReplacement) noteKeyThatWaits();
         // A restart may have put a replaced key back in force. It signs nothing but its replacement.
-        Approval approval = change instanceof Change.AddKey added && added.kind() == Change.KeyKind.GOVERNANCE
-                ? approve(proposal, OwnNodes.stateOf(cluster).roster())
-                : approve(proposal);
-        return new Act.Governance(proposal, List.of(approval));
+        Optional<Roster> roster = isReplacement ? KnownRoster.seen(cluster) : Optional.empty();
+        return new Act.Governance(
+                proposal, List.of(roster.isPresent() ? approve(proposal, roster.get()) : approve(proposal)));
     }
 }

@@ -166,13 +166,23 @@ public final class OwnNodes implements AutoCloseable {
                 .map(answer -> Json.parse(answer.body()));
     }
 
-    /// False if no node answers.
-    boolean show(Predicate<MembershipState> condition) {
-        return tryNewest().map(Reading::state).filter(condition).isPresent();
+    /// Empty if no node answers.
+    Optional<MembershipState> state() {
+        return tryNewest().map(Reading::state);
     }
 
-    boolean awaitRoster(Predicate<Roster> condition) throws InterruptedException {
-        return awaitState(state -> condition.test(state.roster()));
+    /// False if no node answers.
+    boolean show(Predicate<MembershipState> condition) {
+        return state().filter(condition).isPresent();
+    }
+
+    /// For a node that has just been rested.
+    void awaitHandOver(String node) throws InterruptedException {
+        if (!awaitState(state -> !state.roster().isSeated(node))) {
+            throw new CommandFailure(
+                    node + " keeps its seat until a standby is ready, so leave it running; see 'meridian status'");
+        }
+        Terminal.note(node + " holds no seat, and takes none until 'meridian bank resume " + node + "'");
     }
 
     boolean awaitState(Predicate<MembershipState> condition) throws InterruptedException {
@@ -233,9 +243,17 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     private Reading newest() {
-        return tryNewest()
-                .orElseThrow(() ->
-                        new CommandFailure("no node of " + cluster.dir() + " is serving; 'meridian up' starts them"));
+        return tryNewest().orElseThrow(() -> noneServes(cluster));
+    }
+
+    static NoneServes noneServes(Cluster cluster) {
+        return new NoneServes("no node of " + cluster.dir() + " is serving; 'meridian up' starts them");
+    }
+
+    static final class NoneServes extends CommandFailure {
+        private NoneServes(String cause) {
+            super(cause);
+        }
     }
 
     private Optional<Reading> tryNewest() {

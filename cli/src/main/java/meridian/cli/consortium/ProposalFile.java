@@ -2,6 +2,7 @@ package meridian.cli.consortium;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -37,6 +38,10 @@ record ProposalFile(
 
     static Proposal propose(Change change, long expiresMillis) {
         return new Proposal(new SecureRandom().nextLong(), expiresMillis, change);
+    }
+
+    static void requireNew(Path file) {
+        if (Files.exists(file)) throw new CommandFailure(file + " already exists; choose another --out");
     }
 
     static ProposalFile read(Path file, SigningDomain domain) {

@@ -2,7 +2,6 @@ package meridian.cli.consortium;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -132,7 +131,7 @@ public final class ProposeCommand extends CommandGroup {
 
         void requireNewFile() {
             if (days < 1 || days >= Proposal.MAX_LIFE.toDays()) throw new CommandFailure("--days is from 1 to 29");
-            if (Files.exists(out)) throw new CommandFailure(out + " already exists; choose another --out");
+            ProposalFile.requireNew(out);
         }
 
         void write(Function<BankDescription, Change> change, Path description) throws IOException {

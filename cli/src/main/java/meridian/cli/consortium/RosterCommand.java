@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 public final class RosterCommand extends CommandGroup {
     @Command(description = "Each bank's standing and public keys.")
     void banks(@Mixin ClusterOption dir) throws IOException {
-        Roster roster = OwnNodes.stateOf(dir.open()).roster();
+        Roster roster = KnownRoster.requireSeen(dir.open());
         var csv = new CsvOutput(
                 Terminal.out(),
                 "bank",
@@ -53,7 +53,7 @@ public final class RosterCommand extends CommandGroup {
 
     @Command(description = "Each node's role, address, location and public keys.")
     void nodes(@Mixin ClusterOption dir) throws IOException {
-        Roster roster = OwnNodes.stateOf(dir.open()).roster();
+        Roster roster = KnownRoster.requireSeen(dir.open());
         var csv = new CsvOutput(
                 Terminal.out(), "node", "bank", "role", "resting", "address", "location", "identity_key", "voting_key");
         for (Node node : roster.nodes()) {

@@ -3,11 +3,9 @@ package meridian.cli.gateway;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -23,6 +21,7 @@ import meridian.client.store.IndexSummary;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
+import meridian.transport.process.DraftFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -99,9 +98,9 @@ public final class GatewayCommand extends CommandGroup {
     @Command(name = "backup", description = "Copy the index of the bank's running gateway, and check the copy.")
     void backUp(
             @Mixin Target target,
-            @Parameters(index = "1", paramLabel = "FOLDER", description = "It must not exist yet.") Path folder)
+            @Parameters(index = "1", paramLabel = "FOLDER", description = "A new or empty one.") Path folder)
             throws IOException, InterruptedException {
-        if (Files.exists(folder)) throw new CommandFailure(folder + " exists already");
+        DraftFolder.requireFree(folder);
         BankGateways gateways = target.open();
         try (var http = new ClusterHttp(gateways.cluster())) {
             Entry running = BankTokens.forScope(gateways.cluster(), gateways.runningHere(http), Scope.OPERATE);

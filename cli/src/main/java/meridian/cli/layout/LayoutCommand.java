@@ -55,14 +55,14 @@ public final class LayoutCommand implements Subcommand {
             names = "--sites",
             split = ",",
             paramLabel = "HOST=SITE",
-            description = "Where the hosts are, so that swaps spread the seats over the sites as well as the hosts.")
+            description =
+                    "Where the hosts are, so that swaps spread the seats over the sites, and a bank's gateways are in two.")
     Map<String, String> sites = new LinkedHashMap<>();
 
     @Override
     public Integer call() throws IOException {
         Size size = options.size(hostsFor(ProcessKind.GATEWAY).size());
-        Placement placement =
-                Placement.of(size, options.basePort(), this::hostsFor).withSites(sites);
+        Placement placement = Placement.of(size, options.basePort(), this::hostsFor, sites);
         Sandbox.create(dir.dir(), placement, options.opening(size), options.drill());
         var csv = new CsvOutput(Terminal.out(), "name", "host", "http_port", "banks");
         for (Spot spot : placement.all()) {

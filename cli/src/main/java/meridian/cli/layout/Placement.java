@@ -1,9 +1,11 @@
 package meridian.cli.layout;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
@@ -29,8 +31,10 @@ record Placement(
         }
     }
 
-    /// The processes of each kind go round the hosts for that kind. A gateway's twin is on the next host.
-    static Placement of(Size size, int basePort, Function<ProcessKind, List<String>> hosts) {
+    /// The processes of each kind go round the hosts for that kind.
+    ///
+    /// @param sites of every host that has a core node or a standby, or of none
+    static Placement of(Size size, int basePort, Function<ProcessKind, List<String>> hosts, Map<String, String> sites) {
         int processes = size.cores() + size.standbys() + size.watchers() + (size.spares() ? 2 : 1) * size.gateways();
         if (basePort < 1 || basePort > MAX_PORT - processes * PORTS_PER_PROCESS) {
             throw new CommandFailure("the base port is from 1 to " + (MAX_PORT - processes * PORTS_PER_PROCESS));
@@ -55,32 +59,48 @@ record Placement(
         int writers = nodes + size.gateways();
         List<String> gatewayHosts = hosts.apply(ProcessKind.GATEWAY);
         for (int i = 0; writers + i < processes; i++) {
-            String host = gatewayHosts.get((i + 1) % gatewayHosts.size());
+            Spot writer = all.get(nodes + i);
+            String host = hostOfSpare(writer, gatewayHosts, all.subList(nodes, all.size()), sites);
             var address = new Address(host, basePort + 1 + all.size() * PORTS_PER_PROCESS);
             String name = ProcessKind.GATEWAY.nameOf(size.gateways() + i + 1);
-            all.add(new Spot(name, ProcessKind.GATEWAY, all.get(nodes + i).banks(), address));
+            all.add(new Spot(name, ProcessKind.GATEWAY, writer.banks(), address));
         }
-        return new Placement(
-                basePort,
-                all.subList(0, nodes),
-                all.subList(nodes, writers),
-                all.subList(writers, processes),
-                Map.of());
+        var placement = new Placement(
+                basePort, all.subList(0, nodes), all.subList(nodes, writers), all.subList(writers, processes), sites);
+        placement.checkSites(hosts);
+        return placement;
     }
 
-    /// Takes the site of every host that has a core node or a standby, or of none.
-    Placement withSites(Map<String, String> sites) {
-        for (String host : sites.keySet()) {
-            if (!hosts().contains(host)) throw new CommandFailure("--sites names " + host + ", which runs nothing");
+    /// The least busy host in another site, and of those the next in the list. A host with no site is one by itself.
+    private static String hostOfSpare(Spot writer, List<String> hosts, List<Spot> placed, Map<String, String> sites) {
+        String own = writer.peers().host();
+        String site = sites.get(own);
+        var fromNext = new ArrayList<>(hosts);
+        Collections.rotate(fromNext, -hosts.indexOf(own) - 1);
+        Optional<String> apart = fromNext.stream()
+                .filter(host -> !host.equals(own) && (site == null || !site.equals(sites.get(host))))
+                .min(Comparator.comparingLong(host -> placed.stream()
+                        .filter(spot -> spot.peers().host().equals(host))
+                        .count()));
+        if (apart.isPresent()) return apart.get();
+        if (sites.values().stream().distinct().count() < 2) {
+            return fromNext.getFirst();
+        }
+        throw new CommandFailure("every gateway host is in one site, whose loss would take both of a bank's gateways;"
+                + " add a host of another site to --gateway-hosts");
+    }
+
+    private void checkSites(Function<ProcessKind, List<String>> listed) {
+        for (String host : sitesByHost.keySet()) {
+            if (!hosts().contains(host) && !listed.apply(ProcessKind.GATEWAY).contains(host))
+                throw new CommandFailure("--sites names " + host + ", which runs nothing");
         }
         for (Spot node : nodes) {
             String host = node.peers().host();
-            if (!sites.isEmpty() && node.kind() != ProcessKind.WATCHER && !sites.containsKey(host))
+            if (!sitesByHost.isEmpty() && node.kind() != ProcessKind.WATCHER && !sitesByHost.containsKey(host))
                 throw new CommandFailure("--sites gives no site for " + host + ", which runs " + node.name());
         }
-        var placed = new Placement(basePort, nodes, gateways, spares, sites);
-        nodes.forEach(placed::locationOf);
-        return placed;
+        nodes.forEach(this::locationOf);
     }
 
     Location locationOf(Spot node) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
@@ -72,7 +73,7 @@ public final class UpCommand implements Subcommand {
 
     private Cluster create() throws IOException {
         Size size = options.size(Math.clamp(Machine.current().cores() / CORES_PER_GATEWAY, 1, MAX_DEFAULT_GATEWAYS));
-        Placement placement = Placement.of(size, options.basePort(), _ -> List.of(Placement.LOOPBACK));
+        Placement placement = Placement.of(size, options.basePort(), _ -> List.of(Placement.LOOPBACK), Map.of());
         // The ports go into the genesis, so find a clash while another base port can still be chosen.
         for (Spot process : placement.all()) {
             requireFree(process.peers());

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.PublicFiles;
+import meridian.cli.SharedFile;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -199,7 +200,12 @@ public final class RestartCommand extends CommandGroup {
             if (!newcomers.isEmpty()) new Scrutiny(party, losses, rounds).checkAndAbstain(newcomers, reports);
             rounds.sign(banks);
         }
-        PublicFiles.publish(files.getFirst(), Json.toBytes(party.files().toJson(rounds.file())));
+        SharedFile.add(files.getFirst(), real -> {
+            if (!rounds.pool(party.files().readPlan(real), party.founding()))
+                throw new CommandFailure(
+                        files.getFirst() + " has just been replaced by another ballot; read it, and sign again");
+            return Json.toBytes(party.files().toJson(rounds.file()));
+        });
         Terminal.note(summary(rounds.plan()));
         Terminal.out().println(rounds.describe());
     }

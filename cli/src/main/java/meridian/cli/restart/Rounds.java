@@ -83,6 +83,22 @@ final class Rounds {
                     "too few of the plan's seats accepted the ballot that it is carried from: plan again");
     }
 
+    /// Adds what other banks have signed meanwhile. Returns false, with nothing added, if it is of another ballot.
+    boolean pool(PlanFile other, EpochChain founding) {
+        if (!other.plan().ballot(other.votes().number(), founding).equals(ballot)) return false;
+        countersignatures.addAll(other.votes().countersignatures());
+        accepted = joined(accepted, other.votes().accepted(), ballot.acceptance(), founding.domain());
+        confirmed = joined(confirmed, other.votes().confirmed(), ballot.confirmation(), founding.domain());
+        approvals = joined(approvals, other.approvals(), plan.order(), founding.domain());
+        return true;
+    }
+
+    private List<Approval> joined(List<Approval> round, List<Approval> more, Signable subject, SigningDomain domain) {
+        var added = trusted(more.stream().filter(each -> !round.contains(each)), subject);
+        return Approvals.merged(
+                Stream.concat(Approvals.valid(added, subject, roster, domain).stream(), round.stream()));
+    }
+
     private List<Approval> pooled(
             List<PlanFile> copies, Function<PlanFile, List<Approval>> part, Signable subject, SigningDomain domain) {
         return Approvals.valid(

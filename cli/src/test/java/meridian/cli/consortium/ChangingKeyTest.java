@@ -1,12 +1,16 @@
 package meridian.cli.consortium;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Signer;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +38,38 @@ class ChangingKeyTest {
         assertEquals(old, KeyFile.read(file).key());
         key.undo();
         assertEquals(fresh, key.next().key());
+    }
+
+    @Test
+    void noSecretOfALinkedKeyEverLiesOutsideItsVault(@TempDir Path vault) throws IOException {
+        Path target = Files.move(file, vault.resolve("node"));
+        Files.createSymbolicLink(file, target);
+
+        PublicKey fresh = key.next().key();
+        key.adoptOnTrial();
+        key.undo();
+        key.adoptOnTrial();
+
+        assertEquals(
+                List.of(fresh, old),
+                KeyFile.readAll(target).stream().map(Signer::key).toList());
+        try (var outside = Files.list(file.resolveSibling(""))) {
+            for (Path left : outside.toList())
+                assertTrue(Files.isSymbolicLink(left) || Files.size(left) == 0, "" + left);
+        }
+    }
+
+    @Test
+    void aNewKeyThatAnEarlierReleaseLeftBesideTheLinkGoesIntoTheVault(@TempDir Path vault) throws IOException {
+        PublicKey fresh = key.next().key();
+        Path target = Files.move(file, vault.resolve("node"));
+        Files.createSymbolicLink(file, target);
+
+        assertEquals(fresh, key.next().key());
+        key.adopt();
+
+        assertEquals(fresh, KeyFile.read(target).key());
+        assertFalse(key.hasNext());
     }
 
     @Test

@@ -12,6 +12,7 @@ import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
 import meridian.server.http.Routes.Handler;
+import meridian.server.metrics.Build;
 import meridian.server.metrics.Metrics;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -89,6 +90,7 @@ final class OperatorRoutes {
                 .put("height", status.height())
                 .put("indexed_batches", status.indexedBatches())
                 .put("chain_batches", status.chainBatches());
+        Build.THIS.addTo(json);
         BackupStatus backup = tenant.hosted().backupStatus();
         json.putObject("backup")
                 .put("stale", backup.isStale())

@@ -17,6 +17,7 @@ import meridian.replica.archive.ArchiveStatus;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.seat.OrderingReport;
 import meridian.replica.storage.HeightRange;
+import meridian.server.metrics.Build;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,6 +41,7 @@ record StatusJson(Genesis genesis) {
                 .put("ledger_time_ms", seen.follower().certifiedTimeMillis())
                 .put("certificate_age_ms", seen.certificateAgeMillis())
                 .put("operations", seen.follower().operationCount());
+        Build.THIS.addTo(json);
         roster.committee().members().stream().map(Member::name).forEach(json.putArray("committee")::add);
         ObjectNode roles = json.putObject("roles");
         roster.nodes().forEach(node -> roles.put(node.name(), Json.nameOf(roster.roleOf(node))));

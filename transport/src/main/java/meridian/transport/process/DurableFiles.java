@@ -8,26 +8,48 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /// Changes to files and folders that survive a power cut once they return. A file's name is part of its folder, and
 /// syncing the file does not save it, so each of these also syncs the folders whose names it changes.
 public final class DurableFiles {
+    private static final int MAX_LINKS = 40;
+
     private DurableFiles() {}
 
     /// Writes a file that must not exist. A crash or a full disk leaves all of it or none, so it can be tried again.
     public static void write(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
         if (Files.exists(file, NOFOLLOW_LINKS)) throw new FileAlreadyExistsException(file.toString());
-        publish(file, content, attributes);
+        publish(draftOf(file), file, content, attributes);
     }
 
-    /// In one step: a reader or a crash sees the old content or the new.
+    /// In one step: a reader or a crash sees the old content or the new. A symbolic link stays, and its target gets the
+    /// content, so a secret that is linked into a vault never leaves it. One writer at a time.
     public static void replace(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
-        publish(file, content, attributes, ATOMIC_MOVE);
+        Path target = targetOf(file);
+        publish(draftOf(target), target, content, attributes, ATOMIC_MOVE);
+    }
+
+    /// The same in a folder where others write, even to this file. It replaces a link, which anyone may have aimed.
+    public static void replaceAmongOthers(Path file, byte[] content) throws IOException {
+        Path draft = file.toAbsolutePath().resolveSibling("." + UUID.randomUUID() + ".new");
+        publish(draft, file, content, new FileAttribute<?>[0], ATOMIC_MOVE);
+    }
+
+    /// Where a symbolic link leads in the end, even if nothing is there. Any other path is its own target.
+    public static Path targetOf(Path path) throws IOException {
+        Path target = path;
+        for (int links = 0; Files.isSymbolicLink(target); links++) {
+            if (links == MAX_LINKS) throw new FileSystemLoopException(path.toString());
+            target = target.resolveSibling(Files.readSymbolicLink(target));
+        }
+        return target;
     }
 
     /// The name under which a file is prepared. What a crash leaves there is of no use.
@@ -36,9 +58,9 @@ public final class DurableFiles {
         return named.resolveSibling(named.getFileName() + ".new");
     }
 
-    private static void publish(Path file, byte[] content, FileAttribute<?>[] attributes, CopyOption... renaming)
+    private static void publish(
+            Path draft, Path file, byte[] content, FileAttribute<?>[] attributes, CopyOption... renaming)
             throws IOException {
-        Path draft = draftOf(file);
         // An earlier draft may have other permissions.
         Files.deleteIfExists(draft);
         try {

@@ -50,6 +50,17 @@ class DurableFilesTest {
     }
 
     @Test
+    void aLinkIsFollowedExceptWhereOthersMayHaveAimedIt() throws IOException {
+        Path target = Files.createDirectory(root.resolve("vault")).resolve("key");
+        Path link = Files.createSymbolicLink(root.resolve("link"), Path.of("vault/key"));
+
+        assertEquals(List.of("vault/key.new", "vault"), syncsOf(() -> DurableFiles.replace(link, new byte[1])));
+        DurableFiles.replaceAmongOthers(link, new byte[2]);
+
+        assertEquals(List.of(1L, 2L), List.of(Files.size(target), Files.size(link)));
+    }
+
+    @Test
     void copiesMovesAndDeletionsSyncTheFoldersThatTheyChange() throws IOException {
         Path file = Files.createFile(root.resolve("file"));
         Path inner = Files.createDirectory(root.resolve("inner"));
