@@ -2,6 +2,7 @@ package meridian.cli;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import picocli.CommandLine;
@@ -31,6 +32,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        Locale.setDefault(Locale.ROOT); // Scripts read what commands print, so its digits must not vary.
         System.exit(run(args.length == 0 ? new String[] {"--help"} : args));
     }
 

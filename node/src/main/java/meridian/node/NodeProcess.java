@@ -5,6 +5,10 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.node.hashing.VectorHashing;
@@ -29,6 +33,7 @@ import meridian.replica.restart.Abstention;
 import meridian.replica.seat.OrderingSettings;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
+import meridian.server.metrics.Liveness;
 import meridian.server.metrics.Metrics;
 import meridian.server.process.Resources;
 import meridian.server.process.SettingsFile;
@@ -45,6 +50,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(NodeProcess.class.getName());
     private static final HttpLimits LIMITS = new HttpLimits(4 << 20, 16 << 20, 256, 60_000);
+
+    /// Their tasks wait for an object store, or grow with the history, so a long one is no sign of a fault.
+    private static final Set<String> UNHURRIED_LOOPS =
+            Set.of("snapshot", "sealing", "custody", "old-blocks", "history", "audit");
 
     private final Resources resources = new Resources();
     private final NodeSettings settings;
@@ -104,11 +113,22 @@ public final class NodeProcess implements AutoCloseable {
         // The ledger does not wait for what follows, which takes a cold JVM a good part of a second.
         var metrics = new NodeMetrics(new Metrics(settings.data()), monitor, platform, disk.files(), network);
         var routes = NodeApi.routes(access, replica, monitor, metrics);
+        Liveness.addTo(routes, () -> stills(platform));
         resources.add(new HttpServer(resources.add(new IoThreads("http", 1)), settings.http(), LIMITS, routes));
         LOG.log(
                 Level.INFO,
                 "listening on " + listenAddress() + ", with HTTP on "
                         + settings.http().listen());
+    }
+
+    private static Map<String, Duration> stills(ThreadPlatform platform) {
+        var stills = new HashMap<String, Duration>();
+        platform.loops().forEach((name, loop) -> {
+            if (!UNHURRIED_LOOPS.contains(name)) stills.put(name, loop.still());
+        });
+        // One task there loads the whole state, which takes a slow host a while.
+        stills.computeIfPresent("execution", (_, still) -> still.dividedBy(8));
+        return stills;
     }
 
     private ReplicaConfig config(Ports ports, Signer identity, long signedRestart) {

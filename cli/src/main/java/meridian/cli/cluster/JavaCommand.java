@@ -28,23 +28,34 @@ final class JavaCommand {
 
     /// In a session of its own, so that it outlives this command and its terminal.
     static List<String> of(Cluster cluster, Entry process) throws IOException {
-        return detached(inForeground(cluster, process));
+        return detached(words(cluster, process, false));
     }
 
+    /// For a supervisor.
     static List<String> inForeground(Cluster cluster, Entry process) throws IOException {
+        return words(cluster, process, true);
+    }
+
+    private static List<String> words(Cluster cluster, Entry process, boolean isSupervised) throws IOException {
         int neighbours = cluster.processesOn(process.host()).size();
         long needed = neededMebibytes(cluster, process);
         var flags = new JvmFlags(process.kind(), cluster.file().accounts(), needed, Machine.current(), neighbours);
         boolean isGateway = process.kind() == ProcessKind.GATEWAY;
         boolean isDrill = cluster.file().drill() && !isGateway;
+        String variable = isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS";
+        OwnFlags own = OwnFlags.in(variable);
+        // A sandbox's heaps together may exceed its machine, since they grow only with the state.
+        if ((isSupervised || neighbours == 1) && !own.limitsTheHeap()) flags.requireMemory(process.name());
+        var ours = new ArrayList<>(flags.list());
+        StartupCache.ofThisBuild().ifPresent(cache -> ours.addAll(cache.flags(flags.hashesOnVectors())));
 
         List<String> words = niced(Priority.niceness(cluster, process));
         words.addAll(List.of(JAVA, marker(cluster, process)));
-        words.addAll(flags.list());
-        words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
-        StartupCache.ofThisBuild().ifPresent(cache -> words.addAll(cache.flags(flags.hashesOnVectors())));
+        words.addAll(own.leaveOf(ours));
+        if (Files.isWritable(cluster.folderOf(process)))
+            words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
         words.addAll(unpackedLibraries());
-        words.addAll(wordsIn(isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS"));
+        words.addAll(OwnFlags.wordsIn(variable));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));
         words.add(isGateway ? GATEWAY_MAIN : isDrill ? DRILL_MAIN : NODE_MAIN);
         words.add(cluster.settingsOf(process).toString());
@@ -120,11 +131,6 @@ final class JavaCommand {
                 "-Djava.library.path=" + folder,
                 "-Dcom.amazon.corretto.crypto.provider.useExternalLib="
                         + Files.exists(folder.resolve(System.mapLibraryName("amazonCorrettoCryptoProvider"))));
-    }
-
-    private static List<String> wordsIn(String variable) {
-        String value = System.getenv().getOrDefault(variable, "").strip();
-        return value.isEmpty() ? List.of() : List.of(value.split("\\s+", -1));
     }
 
     private static boolean isInstalled(String program) {

@@ -2,6 +2,8 @@ package meridian.cli.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
+import meridian.cli.CommandFailure;
 
 /// The JVM flags for one process: its role's set for a host of its own or for a shared one, or the sandbox's small set.
 /// The size of the ledger decides only the heap.
@@ -66,6 +68,8 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
             // The shared-memory file for jstat is written during pauses, and can wait on a busy disk.
             "-XX:+PerfDisableSharedMem",
             "-XX:+UseCompactObjectHeaders",
+            // Otherwise a log that nobody reads would hold the JVM's own lines, and every thread with them.
+            "-Xlog:async",
             // Netty would set up the flight recorder at every start, for events about its buffers.
             "-Dio.netty.jfr.enabled=false",
             // Its sampled stack traces are 1% of the threads that banks wait for.
@@ -73,10 +77,43 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
 
     List<String> list() {
         var flags = new ArrayList<>(COMMON);
-        long usual = kind == ProcessKind.GATEWAY ? 384 : 256 + stateMebibytes() * 8 / 5;
+        long usual = usualMebibytes();
         flags.addAll(isRoomy() ? roomy(usual) : isSmall() ? small(usual) : shared(usual));
         if (hashesOnVectors()) flags.add(VECTOR_MODULE);
         return flags;
+    }
+
+    /// Fails unless the host's memory can hold the heap that this process may come to need. A node that is killed for
+    /// want of memory would be so at every start, since the state is certified.
+    void requireMemory(String process) {
+        if (roomForHeap(machine.memoryMebibytes()) >= leastMebibytes()) return;
+        long limit = LongStream.iterate(0, mebibytes -> mebibytes + 128)
+                .filter(mebibytes -> roomForHeap(mebibytes) >= leastMebibytes())
+                .findFirst()
+                .orElseThrow();
+        throw new CommandFailure("memory_too_small: " + process + " needs " + limit + " MiB of memory for a heap of "
+                + leastMebibytes() + ", and this host or container allows " + machine.memoryMebibytes());
+    }
+
+    /// The rest is for the JVM itself and the sockets' buffers, and at a gateway for its indexes too.
+    private long roomForHeap(long memoryMebibytes) {
+        return kind == ProcessKind.GATEWAY ? memoryMebibytes / 2 : memoryMebibytes - Math.max(512, memoryMebibytes / 8);
+    }
+
+    private long leastMebibytes() {
+        return kind == ProcessKind.GATEWAY ? usualMebibytes() / 2 : neededMebibytes + UNCOUNTED_MEBIBYTES;
+    }
+
+    private long usualMebibytes() {
+        return kind == ProcessKind.GATEWAY ? 384 : 256 + stateMebibytes() * 8 / 5;
+    }
+
+    private long withinMemory(long heapMebibytes) {
+        return Math.max(leastMebibytes(), Math.min(heapMebibytes, roomForHeap(machine.memoryMebibytes())));
+    }
+
+    private long ownRoomMebibytes() {
+        return roomForHeap(machine.memoryMebibytes() / neighbours);
     }
 
     /// It saves a tenth of a core, but compiling it adds over a second to a restart. On a shared host that pays only
@@ -113,8 +150,9 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
         return Math.max(2, 2 * machine.cores() / neighbours);
     }
 
+    /// Its collectors fill all the heap that they may, so the neighbours' heaps must fit beside it.
     private boolean isRoomy() {
-        return machine.isRoomyFor(neighbours);
+        return machine.isRoomyFor(neighbours) && ownRoomMebibytes() >= Math.max(leastMebibytes(), usualMebibytes());
     }
 
     /// A watcher must audit at the ledger's full rate, so it takes the small set only on the smallest machines.
@@ -144,7 +182,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 "-XX:GCTimeRatio=3",
                 "-XX:+UnlockExperimentalVMOptions",
                 "-XX:G1ExpandByPercentOfAvailable=3",
-                "-Xms" + mebibytes + "m",
+                "-Xms" + Math.min(mebibytes, withinMemory(maxMebibytes)) + "m",
                 maxHeap(maxMebibytes)));
         flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
         return flags;
@@ -156,6 +194,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
     private List<String> roomy(long usualMebibytes) {
         long share = Math.min(machine.memoryMebibytes() / 4 / neighbours, MAX_ROOMY_HEAP_MEBIBYTES);
         long heap = Math.max(usualMebibytes + Math.min(usualMebibytes + 1024, MAX_ROOMY_SLACK_MEBIBYTES), share);
+        heap = Math.min(heap, ownRoomMebibytes());
         var flags = new ArrayList<>(
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
         flags.addAll(
@@ -180,8 +219,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
     }
 
     private String maxHeap(long usualMebibytes) {
-        long least = kind == ProcessKind.GATEWAY ? 0 : neededMebibytes + UNCOUNTED_MEBIBYTES;
-        return "-Xmx" + Math.max(usualMebibytes, least) + "m";
+        return "-Xmx" + withinMemory(usualMebibytes) + "m";
     }
 
     private long stateMebibytes() {

@@ -2,6 +2,7 @@ package meridian.cli.cluster;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Parameters;
         name = "run",
         description = "Become a node or gateway, in the foreground. This is for a supervisor, such as systemd.")
 public final class RunCommand implements Subcommand {
+    /// In the place of a log's path.
+    private static final String CONSOLE = "-";
+
     @Mixin
     ClusterOption dir = new ClusterOption();
 
@@ -33,6 +37,12 @@ public final class RunCommand implements Subcommand {
     @Nullable
     String unit;
 
+    @Option(
+            names = "--console",
+            description =
+                    "Log to standard error, and not to the file 'log'. It does so anyway if its folder is read-only.")
+    boolean console;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Long launcher = Long.getLong("meridian.launcher");
@@ -42,12 +52,19 @@ public final class RunCommand implements Subcommand {
         var processes = new Processes(cluster);
         if (processes.find(process).isPresent())
             throw new CommandFailure(process + " is already running; 'meridian down " + process + "' stops it");
-        new Startup(cluster).prepareForSupervisor(process);
-        Unit.record(cluster, process, unit);
-        processes.expect(process, launcher);
+        boolean isWritable = Files.isWritable(cluster.folderOf(process));
+        boolean logsToFile = isWritable && !console;
+        if (!isWritable && unit != null)
+            throw new CommandFailure("--unit must be noted in " + cluster.folderOf(process) + ", which is read-only");
+        new Startup(cluster).prepareForSupervisor(process, logsToFile);
+        List<String> command = JavaCommand.inForeground(cluster, process);
+        if (isWritable) {
+            Unit.record(cluster, process, unit);
+            processes.expect(process, launcher);
+        }
         Terminal.out().println(cluster.folderOf(process));
-        Terminal.out().println(cluster.logOf(process));
-        JavaCommand.inForeground(cluster, process).forEach(Terminal.out()::println);
+        Terminal.out().println(logsToFile ? cluster.logOf(process) : CONSOLE);
+        command.forEach(Terminal.out()::println);
         return 0;
     }
 }

@@ -26,7 +26,7 @@ public final class Startup {
     private final Cluster cluster;
     private final Processes processes;
     private final Optional<StartupCache> cache = StartupCache.ofThisBuild();
-    private final boolean isFirstStart;
+    private boolean isFirstStart;
     private final Map<Entry, Process> started = new LinkedHashMap<>();
 
     public Startup(Cluster cluster) {
@@ -66,7 +66,10 @@ public final class Startup {
     }
 
     /// Does all that a start does for a process that is not running, except to launch it.
-    void prepareForSupervisor(Entry process) throws IOException, InterruptedException {
+    ///
+    /// @param leavesALog without one every start looks like the first, which waits for the cache
+    void prepareForSupervisor(Entry process, boolean leavesALog) throws IOException, InterruptedException {
+        isFirstStart &= leavesALog;
         requireCounted(List.of(process));
         prepare(List.of(process));
         makeCacheInBackground();

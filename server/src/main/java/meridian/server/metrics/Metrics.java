@@ -27,6 +27,7 @@ import meridian.protocol.message.Lane;
 import meridian.protocol.stage.Stage;
 import meridian.protocol.stage.StageTotals;
 import meridian.server.http.Response;
+import meridian.server.process.JsonLog;
 import meridian.transport.network.TlsNetwork;
 import meridian.transport.network.Traffic;
 
@@ -51,6 +52,11 @@ public final class Metrics {
         File folder = data.toFile();
         gauge("disk.free.bytes", "Space left for the data folder", Tags.empty(), folder::getUsableSpace);
         gauge("disk.size.bytes", "Size of the data folder's device", Tags.empty(), folder::getTotalSpace);
+        counter(
+                "log.dropped.lines",
+                "Lines that the log's reader was too slow for",
+                Tags.empty(),
+                JsonLog::droppedLines);
     }
 
     public MeterRegistry registry() {

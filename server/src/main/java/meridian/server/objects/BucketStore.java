@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
@@ -11,6 +13,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
+import meridian.transport.io.HostNames;
+import org.apache.hc.client5.http.SystemDefaultDnsResolver;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -172,6 +176,16 @@ final class BucketStore implements ObjectStore {
         return client;
     }
 
+    /// The library tries each of them in turn.
+    private static final class PresentAddresses extends SystemDefaultDnsResolver {
+        @Override
+        public InetAddress[] resolve(String host) throws UnknownHostException {
+            List<InetAddress> addresses = HostNames.SYSTEM.addressesOf(host).join();
+            if (addresses.isEmpty()) throw new UnknownHostException(host);
+            return addresses.toArray(InetAddress[]::new);
+        }
+    }
+
     private S3Client newClient() {
         var noProxy = ProxyConfiguration.builder()
                 .useSystemPropertyValues(false)
@@ -194,6 +208,7 @@ final class BucketStore implements ObjectStore {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .httpClientBuilder(Apache5HttpClient.builder()
                         .proxyConfiguration(noProxy)
+                        .dnsResolver(new PresentAddresses())
                         .connectionTimeout(CONNECT)
                         .socketTimeout(SILENCE))
                 .overrideConfiguration(

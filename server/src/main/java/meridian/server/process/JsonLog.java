@@ -1,13 +1,20 @@
 package meridian.server.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.util.logging.ConsoleHandler;
+import java.util.Arrays;
 import java.util.logging.Formatter;
+import java.util.logging.Handler;
 import java.util.logging.Level;
-import java.util.logging.LogManager;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import meridian.transport.process.Fatal;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -22,15 +29,77 @@ public final class JsonLog extends Formatter {
         this.process = process;
     }
 
-    /// Sends all of this JVM's logging to standard error. `-Dmeridian.debug=true` adds the debug records.
+    /// Sends all of this JVM's logging to standard error, through a [LogQueue]. `-Dmeridian.debug=true` adds the debug
+    /// records.
     public static void install(String process) {
-        LogManager.getLogManager().reset();
-        var handler = new ConsoleHandler();
-        handler.setFormatter(new JsonLog(process));
-        handler.setLevel(Level.ALL);
+        Console.format = new JsonLog(process);
         Logger root = Logger.getLogger("");
-        root.addHandler(handler);
+        for (Handler handler : root.getHandlers()) root.removeHandler(handler);
+        root.addHandler(new Console());
         root.setLevel(Boolean.getBoolean("meridian.debug") ? Level.FINE : Level.INFO);
+    }
+
+    /// What libraries print goes the same way, so that it cannot block them either.
+    static void takeOverStandardStreams() {
+        var queued = new PrintStream(new Printed(), true, UTF_8);
+        System.setOut(queued);
+        System.setErr(queued);
+    }
+
+    static void flush() {
+        Console.LINES.flush();
+    }
+
+    /// How many lines the log's reader was too slow for.
+    public static long droppedLines() {
+        return Console.LINES.dropped();
+    }
+
+    /// False once the reader has left so many audit records unread that more might be dropped.
+    public static boolean hasRoomForAudit() {
+        return Console.LINES.hasRoomForAudit();
+    }
+
+    private static final class Console extends Handler {
+        static final LogQueue LINES = LogQueue.writingTo(new FileOutputStream(FileDescriptor.err), Console::drops);
+        static volatile JsonLog format = new JsonLog("starting");
+
+        private static byte[] drops(long count) {
+            var record = new LogRecord(Level.WARNING, count + " lines were dropped, since the log did not take them");
+            record.setLoggerName(JsonLog.class.getName());
+            return format.format(record).getBytes(UTF_8);
+        }
+
+        @Override
+        public void publish(LogRecord record) {
+            byte[] line = format.format(record).getBytes(UTF_8);
+            if ("meridian.audit".equals(record.getLoggerName())) LINES.addAudit(line);
+            else if (Fatal.class.getName().equals(record.getLoggerName())) LINES.addLast(line);
+            else LINES.add(line);
+        }
+
+        @Override
+        public void flush() {
+            LINES.flush();
+        }
+
+        /// The JDK removes every handler on SIGTERM, when a planned stop still has things to say.
+        @Override
+        public void close() {
+            Logger.getLogger("").addHandler(this);
+        }
+    }
+
+    private static final class Printed extends OutputStream {
+        @Override
+        public void write(int oneByte) {
+            Console.LINES.add(new byte[] {(byte) oneByte});
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) {
+            Console.LINES.add(Arrays.copyOfRange(bytes, offset, offset + length));
+        }
     }
 
     @Override

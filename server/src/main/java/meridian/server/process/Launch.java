@@ -3,6 +3,7 @@ package meridian.server.process;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.function.Function;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
@@ -16,7 +17,10 @@ public record Launch(Path settings, @Nullable Path data) {
     ///
     /// @param start returns the certificate with which it now takes calls, or no bytes
     public static void serve(String[] arguments, Function<Launch, byte[]> start) throws InterruptedException {
+        Locale.setDefault(Locale.ROOT);
         JsonLog.install("starting");
+        JsonLog.takeOverStandardStreams();
+        Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().name("exit").unstarted(JsonLog::flush));
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
         announceListening(start.apply(parse(arguments)));
         HeapToucher.start();

@@ -1,5 +1,6 @@
 package meridian.transport.loop;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import meridian.protocol.port.Loop;
@@ -23,6 +24,9 @@ public interface RunningLoop extends Loop, AutoCloseable {
 
     /// The time spent in tasks so far. Its rate of growth says how close the loop is to saturation.
     long busyNanos();
+
+    /// For how long it has had work without finishing any.
+    Duration still();
 
     /// Drops what is waiting, without waiting for the task in progress.
     void stop();

@@ -1,6 +1,7 @@
 package meridian.transport.loop;
 
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -23,6 +24,7 @@ public final class SocketLoop implements RunningLoop {
     private final AtomicBoolean turnPlanned = new AtomicBoolean();
     private final ReentrantLock inTurn = new ReentrantLock();
     private final AtomicLong busyNanos = new AtomicLong();
+    private final AtomicLong movedNanos = new AtomicLong();
     private final Runnable turn = this::turn;
     private final EventLoop shared;
     private final IoThreads own;
@@ -63,6 +65,13 @@ public final class SocketLoop implements RunningLoop {
         return busyNanos.get();
     }
 
+    /// A turn that its thread never gets to counts too.
+    @Override
+    public Duration still() {
+        if (ended || !turnPlanned.get()) return Duration.ZERO;
+        return Duration.ofNanos(System.nanoTime() - movedNanos.get());
+    }
+
     long takeRecentBusyNanos() {
         long recentNanos = busyNanos() - reviewedBusyNanos;
         reviewedBusyNanos += recentNanos;
@@ -82,11 +91,14 @@ public final class SocketLoop implements RunningLoop {
     }
 
     private void planTurn() {
-        if (!turnPlanned.get() && turnPlanned.compareAndSet(false, true)) IoThreads.execute(thread, turn);
+        if (turnPlanned.get()) return;
+        movedNanos.lazySet(System.nanoTime());
+        if (turnPlanned.compareAndSet(false, true)) IoThreads.execute(thread, turn);
     }
 
     private void turn() {
         long startNanos = System.nanoTime();
+        movedNanos.lazySet(startNanos);
         long spentNanos = 0;
         inTurn.lock();
         try {

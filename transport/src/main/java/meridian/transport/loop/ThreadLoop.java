@@ -1,5 +1,6 @@
 package meridian.transport.loop;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -17,6 +18,8 @@ public final class ThreadLoop implements RunningLoop {
     /// Keeps deadlines comparable by subtraction.
     private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 4;
 
+    private static final long NO_TASK = -1;
+
     private record Timer(long dueNanos, long sequence, Runnable task) {}
 
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -24,6 +27,7 @@ public final class ThreadLoop implements RunningLoop {
             new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::sequence));
     private final AtomicBoolean asleep = new AtomicBoolean();
     private final AtomicLong busyNanos = new AtomicLong();
+    private final AtomicLong taskNanos = new AtomicLong(NO_TASK);
     private final long originNanos = System.nanoTime();
     private final Thread thread;
     private long timersSet;
@@ -63,6 +67,12 @@ public final class ThreadLoop implements RunningLoop {
         return busyNanos.get();
     }
 
+    @Override
+    public Duration still() {
+        long sinceNanos = taskNanos.get();
+        return Duration.ofNanos(sinceNanos == NO_TASK ? 0 : elapsedNanos() - sinceNanos);
+    }
+
     private void run() {
         try {
             long nowNanos = elapsedNanos();
@@ -79,7 +89,9 @@ public final class ThreadLoop implements RunningLoop {
             sleep(timers.isEmpty() ? MAX_DELAY_NANOS : timers.element().dueNanos - startNanos);
             return elapsedNanos();
         }
+        taskNanos.lazySet(startNanos);
         task.run();
+        taskNanos.lazySet(NO_TASK);
         long endNanos = elapsedNanos();
         busyNanos.lazySet(busyNanos.getPlain() + endNanos - startNanos);
         return endNanos;

@@ -12,6 +12,7 @@ import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.roster.Address;
 import meridian.transport.io.Addresses;
+import meridian.transport.io.HostNames;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class Dialler implements Stream.Owner, SharedConnections.Waiter {
     private final Lane lane;
     private final Outbox outbox;
     private final SharedConnections shared;
+    private final AddressRound round = new AddressRound();
     private final Backoff backoff = new Backoff();
     private final TokenBucket hurries = new TokenBucket(HURRIES_PER_SECOND, HURRY_BURST, System.nanoTime());
 
@@ -118,15 +120,16 @@ final class Dialler implements Stream.Owner, SharedConnections.Waiter {
         state = State.DIALLING;
         InetSocketAddress literal = Addresses.literal(address);
         if (literal != null) connect(literal);
-        else Thread.startVirtualThread(() -> lookUpAndConnect(address));
+        else lookUpAndConnect(address);
     }
 
     private void lookUpAndConnect(Address name) {
-        var address = new InetSocketAddress(name.host(), name.port());
-        execute(() -> {
-            if (address.isUnresolved()) unreachable("the host " + name.host() + " is unknown");
-            else connect(address);
-        });
+        HostNames.SYSTEM
+                .addressesOf(name.host())
+                .thenAccept(addresses -> execute(() -> {
+                    if (addresses.isEmpty()) unreachable("the host " + name.host() + " is unknown");
+                    else connect(new InetSocketAddress(round.next(addresses, node.reachedAt()), name.port()));
+                }));
     }
 
     private void connect(InetSocketAddress address) {
@@ -138,6 +141,7 @@ final class Dialler implements Stream.Owner, SharedConnections.Waiter {
 
     @Override
     public void tryAgain() {
+        round.takeBack();
         execute(this::dial);
     }
 
@@ -174,6 +178,7 @@ final class Dialler implements Stream.Owner, SharedConnections.Waiter {
         openedNanos = System.nanoTime();
         retryAtOnce = false;
         outbox.attach(opened);
+        node.reached(round.reached());
         node.laneUp(lane);
         hangUpWhenForgotten(opened);
     }

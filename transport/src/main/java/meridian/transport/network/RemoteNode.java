@@ -1,6 +1,7 @@
 package meridian.transport.network;
 
 import java.lang.System.Logger.Level;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class RemoteNode {
     private final Set<Lane> openLanes = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable String problem;
+    private volatile @Nullable InetAddress reachedAt;
     private volatile long usedNanos = System.nanoTime();
 
     RemoteNode(Endpoint endpoint, Peer.Node peer) {
@@ -43,6 +45,16 @@ final class RemoteNode {
     @Nullable
     String problem() {
         return problem;
+    }
+
+    /// Which of its name's addresses last worked.
+    @Nullable
+    InetAddress reachedAt() {
+        return reachedAt;
+    }
+
+    void reached(@Nullable InetAddress address) {
+        reachedAt = address;
     }
 
     void send(Lane lane, ByteBuffer frame) {

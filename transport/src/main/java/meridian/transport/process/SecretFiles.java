@@ -10,9 +10,10 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
-/// Files that only their owner may read: private keys and tokens.
+/// Files that no other user may read: private keys and tokens.
 public final class SecretFiles {
     private static final Set<PosixFilePermission> OWNER_ALL = PosixFilePermissions.fromString("rwx------");
+    private static final Set<PosixFilePermission> GROUP_MAY_READ = PosixFilePermissions.fromString("rwxr-----");
     private static final long MAX_BYTES = 64 * 1024;
 
     private SecretFiles() {}
@@ -29,14 +30,28 @@ public final class SecretFiles {
     /// Reads a secret, without the white space around it. Refuses a file that other users can reach.
     public static String read(Path file) {
         try {
-            if (!OWNER_ALL.containsAll(Files.getPosixFilePermissions(file))) {
-                throw new StartupException("exposed_secret", "other users can reach " + file + "; chmod it to 600");
+            Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
+            if (!OWNER_ALL.containsAll(mode) && !isMountedForThisProcess(file, mode)) {
+                throw new StartupException(
+                        "exposed_secret",
+                        "other users can reach " + file
+                                + "; chmod it to 600, or to 440 if its group has no other user");
             }
             if (Files.size(file) > MAX_BYTES) throw new StartupException("bad_secret_file", file + " is too large");
             return Files.readString(file).strip();
         } catch (IOException e) {
             throw new StartupException("bad_secret_file", "cannot read " + file + ": " + e);
         }
+    }
+
+    /// An orchestrator can give a secret to a process that is not root only through a group. A file that the process
+    /// owns and can write is no such mount, but what a lax umask leaves.
+    private static boolean isMountedForThisProcess(Path file, Set<PosixFilePermission> mode) throws IOException {
+        if (!GROUP_MAY_READ.containsAll(mode)) return false;
+        OwnGroups own = OwnGroups.ofThisProcess();
+        boolean isOwn = Integer.toUnsignedLong((int) Files.getAttribute(file, "unix:uid")) == own.uid();
+        return !(isOwn && mode.contains(PosixFilePermission.OWNER_WRITE) && Files.isWritable(file))
+                && own.isAloneIn(Integer.toUnsignedLong((int) Files.getAttribute(file, "unix:gid")));
     }
 
     /// Creates `folder` and its missing parents, durably and for their owner alone.

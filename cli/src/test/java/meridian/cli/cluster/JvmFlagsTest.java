@@ -1,0 +1,76 @@
+package meridian.cli.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import meridian.cli.CommandFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JvmFlagsTest {
+    private static final long NEEDED_MEBIBYTES = 2700;
+
+    private static JvmFlags flags(ProcessKind kind, int cores, long memoryMebibytes, int neighbours) {
+        return new JvmFlags(kind, 15_000_000, NEEDED_MEBIBYTES, new Machine(cores, memoryMebibytes), neighbours);
+    }
+
+    private static long size(String prefix, JvmFlags flags) {
+        return flags.list().stream()
+                .filter(flag -> flag.startsWith(prefix))
+                .mapToLong(flag -> Long.parseLong(flag.replaceAll("\\D", "")))
+                .sum();
+    }
+
+    @Test
+    void aHeapLeavesRoomWithinTheMemoryLimitOrTheStartIsRefused() {
+        for (ProcessKind kind : ProcessKind.values()) {
+            for (int cores : List.of(1, 2, 4, 16)) {
+                for (long limit = 256; limit <= 8192; limit += 256) {
+                    JvmFlags flags = flags(kind, cores, limit, 1);
+                    if (limit < (kind == ProcessKind.GATEWAY ? 384 : 3328)) {
+                        assertThrows(CommandFailure.class, () -> flags.requireMemory("it"));
+                        continue;
+                    }
+                    flags.requireMemory("it");
+                    assertTrue(size("-Xms", flags) <= size("-Xmx", flags), flags.toString());
+                    assertTrue(size("-Xmx", flags) <= limit - 256, flags.toString());
+                    assertTrue(kind == ProcessKind.GATEWAY || size("-Xmx", flags) > NEEDED_MEBIBYTES);
+                }
+            }
+        }
+    }
+
+    @Test
+    void theRefusalNamesTheSizeThatIsNeeded() {
+        var refusal = assertThrows(
+                CommandFailure.class, () -> flags(ProcessKind.CORE, 4, 2048, 1).requireMemory("core-1"));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("core-1 needs 3328 MiB"), refusal.getMessage());
+    }
+
+    @Test
+    void neighboursDoNotFillMoreMemoryThanTheyHaveTogether() {
+        long node = size("-Xms", flags(ProcessKind.CORE, 16, 4096, 2));
+        assertTrue(node + size("-Xms", flags(ProcessKind.GATEWAY, 16, 4096, 2)) <= 3072);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-XX:+UseZGC", "-XX:+UseParallelGC -Xmx64m", "-Xms5g", "-XX:MaxRAMPercentage=1"})
+    void aJvmStartsWithAnOperatorsOwnCollectorOrHeap(String own) throws Exception {
+        List<String> given = List.of(own.split(" "));
+        for (JvmFlags ours : List.of(flags(ProcessKind.CORE, 8, 8192, 4), flags(ProcessKind.WATCHER, 4, 8192, 20))) {
+            var words = new ArrayList<>(List.of(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+            words.addAll(new OwnFlags(given).leaveOf(ours.list()));
+            words.addAll(given);
+            words.add("-version");
+            Process jvm = new ProcessBuilder(words).redirectErrorStream(true).start();
+            List<String> said = jvm.inputReader().readAllLines();
+            assertEquals(0, jvm.waitFor(), said.toString());
+        }
+    }
+}
