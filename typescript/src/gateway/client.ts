@@ -43,12 +43,14 @@ const uncertifiedSchema = z.object({
   status: z.enum(["pending", "refused", "unknown", "conflict", "invalid"]),
   reason: z.string().nullish(),
   message: z.string().nullish(),
+  unused: z.boolean().optional(),
+  /** `HEIGHT/INDEX`, for a conflict whose id has been applied with other fields. */
+  applied_at: z.string().optional(),
 });
 
 /**
- * The gateway's word only, since no certificate exists for these. `refused` means that every attempt of this client at
- * the id was refused, and that the bank's writer knows it to be unused. `unknown` means that these attempts were
- * refused by a gateway that cannot tell whether the id has paid.
+ * The gateway's word only, since no certificate exists for these. `refused` and `unknown` mean that no attempt of this
+ * client at the id was sent. Only `unused` adds that a quorum has confirmed that no other has paid it.
  */
 export type Uncertified = z.output<typeof uncertifiedSchema>;
 
@@ -96,7 +98,7 @@ const reasonSchema = z.object({ reason: z.string().nullish() });
 
 /** A 4xx that says nothing of the ledger. The gateways may differ in it, as while a token is being replaced. */
 function isRejection({ status, text }: Reply): boolean {
-  return status >= 400 && status < 500 && !/"(status|as_of)"\s*:/.test(text);
+  return status >= 400 && status < 500 && status !== 429 && !/"(status|as_of)"\s*:/.test(text);
 }
 
 /** A gateway that is cut off still answers the ids that it knows. The other one would share only an overload. */
@@ -117,6 +119,16 @@ function unsentAmong(ids: string[], { status, text }: Reply): string[] {
     .length(ids.length)
     .safeParse(parseJson(text)).data;
   return ids.filter((_, position) => UNSENT.has(outcomes?.[position]?.status ?? ""));
+}
+
+const shed = (): Uncertified => ({ status: "refused", reason: "overloaded" });
+
+/** A busy gateway turns a whole request away unread. */
+function ifShed(call: Promise<unknown>, refusal: unknown): Promise<unknown> {
+  return call.catch((failure: unknown) => {
+    if (failure instanceof GatewayError && failure.code === "overloaded") return refusal;
+    throw failure;
+  });
 }
 
 const UNSENT = new Set(["refused", "unknown", "conflict", "invalid"]);
@@ -161,7 +173,8 @@ export class Gateway {
   async pay(transfers: readonly Transfer[]): Promise<(ProvenReceipt | Uncertified)[]> {
     const ids = transfers.map(({ id }) => `${id}`);
     const until = this.#deadline();
-    const answer = await this.#call(until, "POST", "transfers", this.#knowing({ receipts: "true" }), transfers, ids);
+    const call = this.#call(until, "POST", "transfers", this.#knowing({ receipts: "true" }), transfers, ids);
+    const answer = await ifShed(call, ids.map(shed));
     const answers = shaped(z.array(z.unknown()).length(transfers.length), answer);
     const outcomes = [];
     for (const [position, transfer] of transfers.entries()) {
@@ -175,7 +188,8 @@ export class Gateway {
   /** The same without receipts, so that it need not wait for the COMMIT certificate. It takes the gateway's word. */
   async send(transfers: readonly Transfer[], wait: "first" | "commit" = "first"): Promise<(Told | Uncertified)[]> {
     const ids = transfers.map(({ id }) => `${id}`);
-    const answer = await this.#call(this.#deadline(), "POST", "transfers", { await: wait }, transfers, ids);
+    const call = this.#call(this.#deadline(), "POST", "transfers", { await: wait }, transfers, ids);
+    const answer = await ifShed(call, ids.map(shed));
     const outcomes = shaped(z.array(z.union([uncertifiedSchema, toldSchema])).length(ids.length), answer);
     for (const [position, outcome] of outcomes.entries()) {
       if ("certificate" in outcome) {
@@ -190,10 +204,8 @@ export class Gateway {
   async cancel(id: string): Promise<ProvenReceipt | Uncertified> {
     const path = `transfers/${encodeURIComponent(id)}/cancel`;
     const until = this.#deadline();
-    return this.#ofAllAttempts(
-      id,
-      await this.#outcome(until, id, await this.#call(until, "POST", path, this.#knowing({ receipts: "true" }))),
-    );
+    const call = this.#call(until, "POST", path, this.#knowing({ receipts: "true" }));
+    return this.#ofAllAttempts(id, await this.#outcome(until, id, await ifShed(call, shed())));
   }
 
   /**

@@ -262,3 +262,22 @@ test("a proxy's error page is an error to retry, and not a false proof", async (
   t.mock.method(globalThis, "fetch", async () => new Response("<html>Bad Gateway</html>", { status: 502 }));
   await assert.rejects(gateway.send([transfer]), { name: "GatewayError", code: "http_502" });
 });
+
+test("a refusal says that its id is unused only if the gateway does", async (t) => {
+  const gateway = gatewaySaying(t, [refused, `[{"status": "refused", "reason": "overloaded", "unused": true}]`]);
+  assert.deepEqual(await gateway.send([transfer]), [{ status: "refused", reason: "no_quorum" }]);
+  assert.deepEqual(await gateway.send([transfer]), [{ status: "refused", reason: "overloaded", unused: true }]);
+});
+
+test("a request that is turned away unread is refused, unless an earlier attempt is open", async (t) => {
+  const gateway = gatewaySaying(t, [`[{"status": "pending", "reason": "timeout"}]`]);
+  await gateway.send([transfer]);
+  const busy = `{"error": "overloaded", "message": "the share is full"}`;
+  t.mock.method(globalThis, "fetch", async () => new Response(busy, { status: 429 }));
+  const other = { ...transfer, id: crypto.randomUUID() };
+  const shed = { status: "refused", reason: "overloaded" };
+  const expected = [{ ...shed, status: "pending" }, shed];
+  assert.deepEqual(await gateway.send([transfer, other]), expected);
+  assert.deepEqual(await gateway.pay([transfer, other]), expected);
+  assert.deepEqual(await gateway.cancel(other.id), shed);
+});

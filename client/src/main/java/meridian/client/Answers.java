@@ -19,6 +19,10 @@ public interface Answers {
 
     Basis basis(int position);
 
+    default boolean unused(int position) {
+        return false;
+    }
+
     default Answer get(int position) {
         return new Answer(
                 status(position),
@@ -26,7 +30,8 @@ public interface Answers {
                 height(position),
                 index(position),
                 replayed(position),
-                basis(position));
+                basis(position),
+                unused(position));
     }
 
     default List<Answer> toList() {

@@ -3,11 +3,9 @@ package meridian.client;
 import java.time.Duration;
 import meridian.protocol.chain.Limits;
 
-/// A gateway's sizes and periods. They affect speed, never an answer's truth. Only `gateways` states a fact.
+/// A gateway's sizes and periods. They affect speed, never an answer's truth.
 ///
 /// @param spare do not open at the start, but only once a caller waits and no other gateway writes
-/// @param gateways how many the bank runs, programs that use the SDK included, or 0 if that is not stated. Nothing
-///     else can show that there is no other: see journal/bug-refused-beside-an-unheard-twin.md
 /// @param maxBatchOperations only a linked group makes a batch longer
 /// @param batchInterval a busy gateway signs a batch that is not full at most this often; an idle one signs at once.
 ///     It stretches up to threefold while the ledger is slow
@@ -21,7 +19,7 @@ import meridian.protocol.chain.Limits;
 /// @param hedgeAfter a question that one node has not answered in this time also goes to another
 public record ClientSettings(
         boolean spare,
-        int gateways,
+
         int maxBatchOperations,
         Duration batchInterval,
         Duration batchTick,
@@ -39,7 +37,6 @@ public record ClientSettings(
 
     public static final ClientSettings DEFAULT = new ClientSettings(
             false,
-            0,
             Limits.BATCH_OPERATIONS,
             BATCH_INTERVAL,
             Duration.ZERO,
@@ -50,7 +47,7 @@ public record ClientSettings(
             Duration.ofMillis(100));
 
     public ClientSettings {
-        if (gateways != 0) requireWithin("gateways", gateways, MAX_GATEWAYS);
+
         requireWithin("maxBatchOperations", maxBatchOperations, Limits.BATCH_OPERATIONS);
         requireWithin("windowBatches", windowBatches, Limits.WINDOW_BATCHES);
         requireWithin("maxQueuedOperations", maxQueuedOperations, 10_000_000);
@@ -63,57 +60,34 @@ public record ClientSettings(
         }
     }
 
-    /// With the number of gateways not stated.
-    public ClientSettings(
-            boolean spare,
-            int maxBatchOperations,
-            Duration batchInterval,
-            Duration batchTick,
-            int windowBatches,
-            int maxQueuedOperations,
-            Duration resendAfter,
-            Duration quorumTimeout,
-            Duration hedgeAfter) {
-        this(
-                spare,
-                0,
-                maxBatchOperations,
-                batchInterval,
-                batchTick,
-                windowBatches,
-                maxQueuedOperations,
-                resendAfter,
-                quorumTimeout,
-                hedgeAfter);
-    }
-
+    /// Has no effect, since no answer rests on how many gateways a bank runs.
     public ClientSettings withGateways(int value) {
-        return with(spare, value, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
+        return this;
     }
 
     public ClientSettings withSpare(boolean value) {
-        return with(value, gateways, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
+        return with(value, maxBatchOperations, batchTick, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withMaxBatchOperations(int value) {
-        return with(spare, gateways, value, batchTick, windowBatches, maxQueuedOperations);
+        return with(spare, value, batchTick, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withBatchTick(Duration value) {
-        return with(spare, gateways, maxBatchOperations, value, windowBatches, maxQueuedOperations);
+        return with(spare, maxBatchOperations, value, windowBatches, maxQueuedOperations);
     }
 
     public ClientSettings withWindowBatches(int value) {
-        return with(spare, gateways, maxBatchOperations, batchTick, value, maxQueuedOperations);
+        return with(spare, maxBatchOperations, batchTick, value, maxQueuedOperations);
     }
 
     public ClientSettings withMaxQueuedOperations(int value) {
-        return with(spare, gateways, maxBatchOperations, batchTick, windowBatches, value);
+        return with(spare, maxBatchOperations, batchTick, windowBatches, value);
     }
 
-    private ClientSettings with(boolean isSpare, int count, int batch, Duration tick, int window, int queued) {
+    private ClientSettings with(boolean isSpare, int batch, Duration tick, int window, int queued) {
         return new ClientSettings(
-                isSpare, count, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter);
+                isSpare, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter);
     }
 
     private static void requireWithin(String name, int value, int max) {

@@ -17,14 +17,14 @@ public enum Status {
     CANCELLED,
     /// It may yet apply. Send it again with the same id, or cancel it.
     PENDING,
-    /// This attempt was never signed, and the bank's writer knows the id to be unused. A copy that has yet to reach it
-    /// may still apply: see [Attempts].
+    /// This attempt was never signed. Another may have paid, unless the answer is [unused][Answer#unused], and one
+    /// that has yet to arrive may still apply: see [Attempts].
     REFUSED,
     /// The id was used with other fields. Nothing changed.
     CONFLICT,
     /// Malformed, or not this bank's to ask for. Nothing changed.
     INVALID,
-    /// This attempt was refused and never signed, by a gateway that cannot tell whether an earlier one has paid.
+    /// The same, from a gateway that has cause to think that another may have paid the id.
     UNKNOWN;
 
     private static final Map<String, Status> BY_LABEL =

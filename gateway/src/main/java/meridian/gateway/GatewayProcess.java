@@ -212,7 +212,7 @@ public final class GatewayProcess implements AutoCloseable {
                 KeyFile.read(bank.paymentKey()),
                 KeyFile.read(bank.gatewayKey()),
                 data.resolve(bank.bank()),
-                tuning.withSpare(bank.spare()).withGateways(bank.gateways()),
+                tuning.withSpare(bank.spare()),
                 known.roster(),
                 known.handovers(),
                 backups);

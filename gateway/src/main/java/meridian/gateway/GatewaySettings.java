@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import meridian.client.ClientSettings;
 import meridian.client.store.BackupSettings;
 import meridian.gateway.access.Grant;
 import meridian.protocol.json.Json;
@@ -48,15 +47,8 @@ public record GatewaySettings(
     /// @param tokenFile holds the token for payments
     /// @param tokens the bank's further tokens
     /// @param spare does not open when it starts, but only once a caller waits and no other gateway writes
-    /// @param gateways how many the bank runs, or 0 if that is not stated
     public record HostedBank(
-            String bank,
-            Path paymentKey,
-            Path gatewayKey,
-            Path tokenFile,
-            List<Grant> tokens,
-            boolean spare,
-            int gateways) {
+            String bank, Path paymentKey, Path gatewayKey, Path tokenFile, List<Grant> tokens, boolean spare) {
         public HostedBank {
             Names.checkBank(bank);
             tokens = List.copyOf(tokens);
@@ -80,6 +72,7 @@ public record GatewaySettings(
         }
 
         static HostedBank fromJson(JsonNode json, SettingsFile file) {
+            // Release 3.0.0 wrote `gateways`, which has no effect.
             Json.allowOnly(json, "bank", "payment_key", "gateway_key", "token_file", "tokens", "spare", "gateways");
             return new HostedBank(
                     Json.text(json, "bank"),
@@ -89,8 +82,7 @@ public record GatewaySettings(
                     json.has("tokens")
                             ? Json.list(json, "tokens", MAX_TOKENS, token -> Grant.fromJson(token, file))
                             : List.of(),
-                    json.has("spare") && Json.bool(json, "spare"),
-                    json.has("gateways") ? Json.integer(json, "gateways", 1, ClientSettings.MAX_GATEWAYS) : 0);
+                    json.has("spare") && Json.bool(json, "spare"));
         }
 
         ObjectNode toJson() {
@@ -100,7 +92,7 @@ public record GatewaySettings(
                     .put("gateway_key", gatewayKey.toString())
                     .put("token_file", tokenFile.toString())
                     .put("spare", spare);
-            if (gateways > 0) json.put("gateways", gateways);
+
             json.putArray("tokens").addAll(tokens.stream().map(Grant::toJson).toList());
             return json;
         }

@@ -70,33 +70,22 @@ public final class Startup {
     /// @param leavesALog without one every start looks like the first, which waits for the cache
     void prepareForSupervisor(Entry process, boolean leavesALog) throws IOException, InterruptedException {
         isFirstStart &= leavesALog;
-        requireCounted(List.of(process));
         prepare(List.of(process));
         makeCacheInBackground();
     }
 
     private void start(List<Entry> wanted) throws IOException, InterruptedException {
-        List<Entry> down = wanted.stream()
+        List<Entry> stopped = wanted.stream()
                 .filter(process -> processes.find(process).isEmpty())
                 .toList();
-        List<Entry> stopped = down.stream()
-                .filter(process -> GatewayCount.objectionTo(cluster, process).isEmpty())
-                .toList();
+
         prepare(stopped);
         for (Entry process : stopped) {
             if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));
         }
         Unit.start(Unit.of(cluster, stopped));
-        requireCounted(down);
-        await(wanted, this::listening);
-    }
 
-    private void requireCounted(List<Entry> starting) {
-        for (Entry process : starting) {
-            GatewayCount.objectionTo(cluster, process).ifPresent(objection -> {
-                throw objection;
-            });
-        }
+        await(wanted, this::listening);
     }
 
     private void prepare(List<Entry> stopped) throws IOException, InterruptedException {

@@ -1,10 +1,7 @@
 package meridian.cli.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,13 +10,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
-import meridian.cli.Terminal;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
-import meridian.cli.cluster.GatewayCount;
-import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnPorts;
 import meridian.client.ClientSettings;
 import meridian.gateway.GatewaySettings;
@@ -40,8 +34,6 @@ import tools.jackson.databind.node.ObjectNode;
 /// paths relative.
 record BankGateways(Cluster cluster, String bank) {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration ANNOUNCE_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration ANNOUNCE_PAUSE = Duration.ofMillis(200);
 
     /// The settings that name a file which a spare shares with its writer.
     private static final List<String> SHARED_PATHS = List.of(
@@ -111,21 +103,17 @@ record BankGateways(Cluster cluster, String bank) {
 
         URI base = URI.create(writer.url());
         String url = base.getScheme() + "://" + base.getHost() + ":" + port;
-        int known = new GatewayCount(cluster, bank).known();
+
         for (Entry earlier : cluster.file().spares()) {
-            if (!earlier.bank().equals(bank) || !earlier.url().equals(url)) continue;
-            announce(known);
-            return earlier;
+            if (earlier.bank().equals(bank) && earlier.url().equals(url)) return earlier;
         }
         OwnPorts.requireFree(cluster, name, port);
-        Path note = note();
-        boolean isCounted = Files.exists(note) && Files.readString(note).equals(name + " " + known);
-        int count = isCounted ? known : known + 1;
-        if (count > ClientSettings.MAX_GATEWAYS)
+        if (all().size() >= ClientSettings.MAX_GATEWAYS)
             throw new CommandFailure("the nodes admit " + ClientSettings.MAX_GATEWAYS + " gateways of a bank");
-        DurableFiles.replace(note, (name + " " + count).getBytes(UTF_8));
-        part.put("gateways", count);
-        announce(count);
+        part.remove("gateways");
+        for (Entry gateway : all()) {
+            if (isLocal(gateway)) dropCount(gateway);
+        }
         var spare = new Entry(name, bank, writer.host(), name + "/data", name + "/pid", url, writer.token());
         SecretFiles.createFolder(cluster.folderOf(spare));
         Path writersData = GatewaySettings.read(cluster.settingsOf(writer)).data();
@@ -137,56 +125,14 @@ record BankGateways(Cluster cluster, String bank) {
                 cluster.gateways(),
                 Stream.concat(cluster.file().spares().stream(), Stream.of(spare))
                         .toList());
-        Files.delete(note);
+
         return spare;
     }
 
-    /// Names the spare that a run which has not finished has counted already, and that count.
-    private Path note() {
-        return cluster.folderOf(writer()).resolve("adding-spare-" + bank);
-    }
-
-    private void announce(int count) throws IOException, InterruptedException {
-        List<Entry> local = all().stream().filter(this::isLocal).toList();
-        for (Entry gateway : local) announce(gateway, count);
-        if (count > local.size() + 1)
-            Terminal.note("Raise the number to " + count + " at the gateways of " + bank + " that run elsewhere");
-    }
-
-    /// A gateway that takes itself for the only one must know better before the other can pay. Its settings come
-    /// first, so that one which starts meanwhile reads them.
-    private void announce(Entry gateway, int count) throws IOException, InterruptedException {
-        byte[] before = Files.readAllBytes(cluster.settingsOf(gateway));
+    /// The number has no effect now, but release 3.0.0 would believe it if the process went back to that.
+    private void dropCount(Entry gateway) throws IOException {
         ObjectNode settings = settingsOf(gateway);
-        partIn(settings).put("gateways", count);
-        save(gateway, settings);
-        long deadlineNanos = System.nanoTime() + ANNOUNCE_TIMEOUT.toNanos();
-        try (var http = new ClusterHttp(cluster)) {
-            while (isRunning(http, gateway)) {
-                Entry operated = BankTokens.forScope(cluster, gateway, Scope.OPERATE);
-                var request = ClusterHttp.request(operated, "/v1/gateways/" + count, PROBE_TIMEOUT);
-                try {
-                    http.exchange(gateway, request.POST(BodyPublishers.noBody()));
-                    return;
-                } catch (ClusterHttp.Absent e) {
-                    // It would not start again with the count in its settings.
-                    DurableFiles.replace(cluster.settingsOf(gateway), before);
-                    Files.deleteIfExists(note());
-                    throw new CommandFailure(gateway + " runs an earlier release; upgrade it first", e);
-                } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow e) {
-                    if (System.nanoTime() - deadlineNanos > 0)
-                        throw new CommandFailure(
-                                e.getMessage() + ". It must hear of the spare first, or be stopped", e);
-                    Thread.sleep(ANNOUNCE_PAUSE);
-                }
-            }
-        }
-    }
-
-    /// Another program may host it, with no pid file.
-    private boolean isRunning(ClusterHttp http, Entry gateway) {
-        return new Processes(cluster).find(gateway).isPresent()
-                || http.probe(gateway, "/health", PROBE_TIMEOUT).join().isPresent();
+        if (partIn(settings).remove("gateways") != null) save(gateway, settings);
     }
 
     private static void rebasePaths(ObjectNode settings, Path writersFolder) {

@@ -197,8 +197,7 @@ public final class BankFolder {
                     node.address(),
                     loopback(node.address().port() + 1, null)));
         }
-        var gateways =
-                files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO, 1);
+        var gateways = files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO);
         var file = new ClusterFile(
                 ClusterFile.VERSION,
                 ProcessFiles.GENESIS,

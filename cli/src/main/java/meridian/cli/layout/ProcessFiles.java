@@ -109,28 +109,26 @@ final class ProcessFiles {
 
     /// Makes the banks' tokens too, and returns an entry for each bank.
     ///
-    /// @param gateways how many each of these banks runs
-    List<Entry> writeGateway(String name, List<String> banks, Http http, Duration batchTick, int gateways)
-            throws IOException {
+
+    List<Entry> writeGateway(String name, List<String> banks, Http http, Duration batchTick) throws IOException {
         var entries = new ArrayList<Entry>();
         for (String bank : banks) {
             BankTokens.createMissing(dir.resolve(BANKS, bank));
             entries.add(entry(name, bank, http, token(dir.resolve(BANKS, bank, TOKEN))));
         }
-        writeGatewaySettings(name, banks, http, batchTick, false, gateways);
+        writeGatewaySettings(name, banks, http, batchTick, false);
         return entries;
     }
 
     /// A second gateway for the banks of these entries, with their keys and tokens.
     List<Entry> writeSpare(String name, List<Entry> writers, Http http, Duration batchTick) throws IOException {
-        writeGatewaySettings(name, writers.stream().map(Entry::bank).toList(), http, batchTick, true, 2);
+        writeGatewaySettings(name, writers.stream().map(Entry::bank).toList(), http, batchTick, true);
         return writers.stream()
                 .map(writer -> entry(name, writer.bank(), http, writer.token()))
                 .toList();
     }
 
-    private void writeGatewaySettings(
-            String name, List<String> banks, Http http, Duration batchTick, boolean spare, int gateways)
+    private void writeGatewaySettings(String name, List<String> banks, Http http, Duration batchTick, boolean spare)
             throws IOException {
         var hosted = new ArrayList<HostedBank>();
         for (String bank : banks) {
@@ -141,8 +139,7 @@ final class ProcessFiles {
                     keys.resolve(GATEWAY_KEY),
                     keys.resolve(TOKEN),
                     Grant.standard(keys),
-                    spare,
-                    gateways));
+                    spare));
         }
         var settings =
                 new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick);

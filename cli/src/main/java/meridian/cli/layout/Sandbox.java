@@ -92,9 +92,9 @@ final class Sandbox {
 
     private List<Entry> writeGateways() throws IOException {
         var entries = new ArrayList<Entry>();
-        int each = placement.spares().isEmpty() ? 1 : 2;
+
         for (Spot gateway : placement.gateways())
-            entries.addAll(files.writeGateway(gateway.name(), gateway.banks(), http(gateway), batchTick(), each));
+            entries.addAll(files.writeGateway(gateway.name(), gateway.banks(), http(gateway), batchTick()));
         entries.sort(Comparator.comparing(Entry::bank));
         return entries;
     }

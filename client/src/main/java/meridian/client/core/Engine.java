@@ -4,8 +4,6 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
@@ -34,7 +32,6 @@ import meridian.client.core.write.Inbox;
 import meridian.client.core.write.Results;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Tenure;
-import meridian.client.core.write.Untold;
 import meridian.client.core.write.Wishes;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
@@ -119,7 +116,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         balances = new Balances(loop, certificates, early, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven, early);
         rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
-        tenure.writes().callers().firstAnswers().lookWith(this::toldElsewhere);
+
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
     }
@@ -338,15 +335,6 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private void rosterChanged(Roster roster) {
         listener.rosterChanged(roster);
         nodes.update(roster, certificates.epochs().current());
-    }
-
-    private CompletableFuture<IntPredicate> toldElsewhere(List<Untold.Place> places, long deadlineNanos) {
-        return tenure.writes()
-                .refusals()
-                .isStillWriter(deadlineNanos)
-                .thenCombine(
-                        guests.shownAmong(places, deadlineNanos),
-                        (isWriter, shown) -> at -> !isWriter || shown.get(at));
     }
 
     private void readHead() {

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
-import meridian.client.ClientSettings;
 import meridian.client.Feed;
 import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
@@ -98,15 +97,10 @@ public final class Gateway implements Receiver {
         return hasOwnFloor ? this : new Gateway(this, true, hasCaller);
     }
 
-    /// The same gateway, for its own work in the background. What [#facts], [#feed] and [#certifiedAmong] return there
-    /// counts as shown to nobody, and they replace no writer. Call [#showThrough] before passing on an outcome.
+    /// The same gateway, for its own work in the background. What [#facts] and [#feed] return there does not
+    /// raise the floor of callers' reads.
     public Gateway withNoCaller() {
         return new Gateway(this, hasOwnFloor, false);
-    }
-
-    /// Completes once a caller may be shown the bank's outcomes up to this certified height, as by the feed.
-    public CompletableFuture<?> showThrough(long height, Duration timeout) {
-        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.showThrough(height, deadline)));
     }
 
     public void start() {
@@ -241,8 +235,7 @@ public final class Gateway implements Receiver {
 
     /// The same, though it may miss ids that are still open. So it needs no writer, and a suspended bank can ask.
     public CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, Duration timeout) {
-        return read(
-                minHeight, timeout, (floor, deadline) -> engine.reads.certifiedAmong(ids, floor, hasCaller, deadline));
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.certifiedAmong(ids, floor, deadline));
     }
 
     /// The proven version of a certified block's header. Release 1.0.0 made its blocks in version 1.
@@ -274,11 +267,7 @@ public final class Gateway implements Receiver {
                 timeout,
                 deadline -> engine.reads
                         .whileLive(() -> engine.receipts.at(height, index, deadline))
-                        .thenCompose(receipt -> engine.reads.onceIntroduced(receipt, height, deadline))
-                        .thenCompose(receipt -> {
-                            engine.reads.shown().add(height, index);
-                            return engine.rosters.named(receipt, deadline);
-                        }));
+                        .thenCompose(receipt -> engine.rosters.named(receipt, deadline)));
     }
 
     /// An account's state, or that it does not exist.
@@ -339,14 +328,9 @@ public final class Gateway implements Receiver {
         });
     }
 
-    /// Tells it that the bank now runs at least so many gateways. Call it before the new one starts.
+    /// Has no effect, since no answer rests on how many gateways a bank runs.
     public CompletableFuture<GatewayStatus> expectGateways(int count, Duration timeout) {
-        if (count < 1 || count > ClientSettings.MAX_GATEWAYS)
-            throw new IllegalArgumentException("a bank runs from 1 to " + ClientSettings.MAX_GATEWAYS + " gateways");
-        return call(timeout, _ -> {
-            engine.tenure.writes().callers().untold().twinned(count - 1);
-            return completedFuture(engine.status());
-        });
+        return completedFuture(status());
     }
 
     /// Signs with another of the bank's payment keys from now on, and completes once no batch signed by the old one

@@ -114,7 +114,6 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
             }
             sorter.finish();
             Day day = totals.positions(closed.now.height()).day();
-            await(gateway.showThrough(day.lastHeight(), patience));
             String name = closed.day + "/" + gateway.bank();
             if (only == null) return new Statement(day, name, sorter, sorter::accept);
             Statement.Content content = sorter.isEmpty() ? unmoved(only, day, closed.lineage) : sorter::accept;

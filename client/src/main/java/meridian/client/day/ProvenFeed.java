@@ -12,7 +12,7 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Handover;
 import org.jspecify.annotations.Nullable;
 
-/// Reads stretches of a bank's feed, and blocks meanwhile. They count as [shown to nobody][Gateway#withNoCaller].
+/// Reads stretches of a bank's feed, and blocks meanwhile. They [raise no floor][Gateway#withNoCaller].
 ///
 /// @param patience for each page
 record ProvenFeed(Gateway gateway, Duration patience) {

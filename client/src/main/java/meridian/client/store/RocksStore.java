@@ -255,16 +255,6 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
-    public int twins() {
-        return KeptTwins.in(folder).read();
-    }
-
-    @Override
-    public void keepTwins(int count) {
-        later(new CompletableFuture<>(), () -> KeptTwins.in(folder).write(count));
-    }
-
-    @Override
     public EarlyStore early() {
         return early;
     }

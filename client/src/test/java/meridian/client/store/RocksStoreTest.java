@@ -70,18 +70,6 @@ class RocksStoreTest {
     }
 
     @Test
-    void theCountOfTwinsOutlivesARestartAndAClearedIndex() {
-        try (var store = open(data)) {
-            assertEquals(0, store.twins());
-            store.keepTwins(2);
-            store.clear().join();
-        }
-        try (var store = open(data)) {
-            assertEquals(2, store.twins());
-        }
-    }
-
-    @Test
     void anIdThatTheBankSignedTwiceKeepsItsFirstOutcome() {
         try (var store = open(data)) {
             var _ = store.add(new Addition(marker(1, 10), transfer(7, 50), new byte[1], 0, false));

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import meridian.client.ClientSettings;
 import meridian.client.GatewayStatus;
 import meridian.client.core.Gateway;
 import meridian.protocol.crypto.Signer;
@@ -36,7 +35,7 @@ final class ContinuityRoutes {
 
     static void addTo(Api api) {
         api.add("POST", "/v1/takeover", Set.of("timeout_ms"), ContinuityRoutes::takeOver);
-        api.add("POST", "/v1/gateways/{count}", Set.of("timeout_ms"), ContinuityRoutes::expectGateways);
+
         api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), ContinuityRoutes::reload);
         api.add("POST", "/v1/snapshot", Set.of(), ContinuityRoutes::snapshot);
     }
@@ -45,11 +44,6 @@ final class ContinuityRoutes {
     /// the bank.
     private static CompletionStage<Response> takeOver(Call call) {
         return status(call, reloadKeys(call).thenCompose(_ -> call.gateway().takeOver(call.writeTimeout())));
-    }
-
-    private static CompletionStage<Response> expectGateways(Call call) {
-        int count = (int) call.pathNumber("count", 2, ClientSettings.MAX_GATEWAYS);
-        return status(call, call.gateway().expectGateways(count, call.writeTimeout()));
     }
 
     /// The files are those that the settings named at the start, so the caller is told what was in them.

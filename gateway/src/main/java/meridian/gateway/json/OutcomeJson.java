@@ -11,7 +11,8 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /// Writes the fields of an outcome into an object that the caller opens and closes. Every outcome has all seven, with
-/// `null` for those that do not apply. A refusal adds `scope`.
+/// `null` for those that do not apply. A refusal adds `scope`, and `unused` if that is proven. A conflict
+/// may add `applied_at`.
 public final class OutcomeJson {
     private OutcomeJson() {}
 
@@ -31,6 +32,8 @@ public final class OutcomeJson {
                 "certificate",
                 answer.basis() == Basis.NONE ? null : answer.basis().label());
         if (answer.status().isTurnedAway()) json.writeStringProperty("scope", "attempt");
+        if (answer.unused()) json.writeBooleanProperty("unused", true);
+        answer.appliedAt().ifPresent(place -> json.writeStringProperty("applied_at", place));
     }
 
     /// Adds `message`, which explains the reason to a person.
@@ -53,6 +56,7 @@ public final class OutcomeJson {
         long height = 0;
         int index = 0;
         boolean replayed = false;
+        boolean unused = false;
         // A gateway that does not say has waited for the COMMITs.
         Basis basis = Basis.COMMIT;
         for (String field; (field = json.nextName()) != null; ) {
@@ -63,11 +67,19 @@ public final class OutcomeJson {
                 case "height" -> height = json.getLongValue();
                 case "index" -> index = json.getIntValue();
                 case "replayed" -> replayed = json.getBooleanValue();
+                case "unused" -> unused = json.getBooleanValue();
+                case "applied_at" -> {
+                    String[] place = json.getString().split("/", 2);
+                    if (status == Status.CONFLICT) {
+                        height = Long.parseLong(place[0]);
+                        index = Integer.parseInt(place[1]);
+                    }
+                }
                 case "certificate" -> basis = Basis.labelled(json.getString());
                 default -> json.skipChildren();
             }
         }
-        return new Answer(status, reason, height, index, replayed, status.isCertified() ? basis : Basis.NONE);
+        return new Answer(status, reason, height, index, replayed, status.isCertified() ? basis : Basis.NONE, unused);
     }
 
     /// The HTTP status of a request for this one outcome.

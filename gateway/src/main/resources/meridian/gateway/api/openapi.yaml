@@ -420,16 +420,6 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
-  /v1/gateways/{count}:
-    post:
-      operationId: expectGateways
-      summary: Tell this gateway, before another starts, that the bank runs at least so many
-      parameters:
-        - { name: count, in: path, required: true, schema: { type: integer, minimum: 2, maximum: 8 } }
-        - $ref: "#/components/parameters/Timeout"
-      responses:
-        "200": { $ref: "#/components/responses/Status" }
-        default: { $ref: "#/components/responses/Error" }
   /health:
     get:
       operationId: getHealth
@@ -686,7 +676,9 @@ components:
         reason: { type: [string, "null"], examples: [insufficient_funds] }
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }
-        replayed: { type: boolean, description: "False on at most one certified answer for an id: the first to a write, unless a read has shown the outcome. It may never be false, so book on the first outcome." }
+        replayed: { type: boolean, description: "False only for the call whose own attempt was certified. That answer can be lost, so book on the first outcome." }
+        unused: { type: boolean, description: "True, with `refused`, if a quorum has confirmed since the call that the id is unused. Otherwise left out." }
+        applied_at: { type: string, description: "HEIGHT/INDEX of the operation that was applied under this id with other fields." }
         certificate:
           type: [string, "null"]
           description: What a certified outcome rests on. `voted` and `locked` are early certificates, and as final as `commit`.

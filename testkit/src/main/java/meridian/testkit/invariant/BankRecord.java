@@ -11,9 +11,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +33,6 @@ final class BankRecord {
         /// Whether its gateway had given the operation's outcome before the call came, and has forgotten nothing since.
         boolean wasTold;
 
-        /// Whether a lookup at any gateway had given the outcome before the call came.
-        boolean wasShown;
-
         /// Whether the bank has been told that this attempt can never take effect.
         boolean ruledOut;
 
@@ -48,13 +47,13 @@ final class BankRecord {
     private final Map<UUID, Placement> placed = new HashMap<>();
     private final Set<UUID> givenUp = new HashSet<>();
     private final Set<UUID> toldFirst = new HashSet<>();
-    private final Set<UUID> shown = new HashSet<>();
+
     private final Map<String, Set<Operation>> toldByGateway = new HashMap<>();
 
     Attempt attempted(String gateway, Operation operation) {
         var attempt = new Attempt(gateway, placed.containsKey(operation.id()), operation);
         attempt.wasTold = toldBy(gateway).contains(operation);
-        attempt.wasShown = shown.contains(operation.id());
+
         attemptsAt(operation.id()).add(attempt);
         return attempt;
     }
@@ -84,20 +83,14 @@ final class BankRecord {
         requireNotGivenUp(id);
     }
 
-    void showed(UUID id) {
-        shown.add(id);
-    }
-
-    boolean hadFirstAnswer(UUID id) {
-        return toldFirst.contains(id);
-    }
-
     void countIfFirst(UUID id, Answer certified) {
         ONE_FIRST_ANSWER.require(
                 certified.replayed() || toldFirst.add(id), () -> "two answers for " + id + " were not marked replayed");
     }
 
     void answered(Attempt attempt, Answer answer, long certifiedHeight) {
+        REFUSED_NEVER_APPLIES.require(
+                !answer.unused() || answer.status() == Status.REFUSED, () -> "a bank got " + answer);
         switch (answer.status()) {
             case APPLIED, DECLINED, CANCELLED -> {
                 Operation recorded = requireTrue(attempt.operation.id(), answer, certifiedHeight);
@@ -106,18 +99,22 @@ final class BankRecord {
                         () -> attempt.operation + " was given the outcome of " + recorded);
                 countIfFirst(attempt.operation.id(), answer);
                 ONE_FIRST_ANSWER.require(
-                        answer.replayed() || !attempt.wasShown,
-                        () -> attempt.operation + " was called new after a lookup had given its outcome");
+                        answer.replayed()
+                                || (!attempt.wasPlaced && !attempt.ruledOut && recorded.equals(attempt.operation)),
+                        () -> attempt.operation + " was called new, though another attempt had been certified");
                 if (!answer.basis().isEarly()) toldBy(attempt.gateway).add(attempt.operation);
             }
-            case REFUSED -> refused(attempt);
-            case UNKNOWN -> {
+            case REFUSED, UNKNOWN -> {
                 attempt.ruledOut = true;
+                if (answer.status() == Status.REFUSED) refused(attempt, answer.unused());
                 UNKNOWN_ONLY_IF_SO.require(
                         !attempt.wasTold || !toldBy(attempt.gateway).contains(attempt.operation),
                         () -> attempt.gateway + " knows no fate for " + attempt.operation + ", whose outcome it gave");
             }
-            case CONFLICT, INVALID -> attempt.ruledOut = true;
+            case CONFLICT, INVALID -> {
+                attempt.ruledOut = true;
+                if (answer.reason().equals(Reasons.ID_REUSED)) requirePlaceNamed(attempt.operation.id(), answer);
+            }
             case PENDING -> {}
         }
     }
@@ -138,9 +135,10 @@ final class BankRecord {
         return placement.operation();
     }
 
-    /// A refused id was not on the ledger when the call came, and no attempt that reached this gateway earlier can
-    /// apply. Only one that went to another gateway or came later may, since the refusing one has never seen it.
-    private void refused(Attempt attempt) {
+    /// No attempt that reached the refusing gateway earlier can apply. Only one that went to another gateway or came
+    /// later may, since this one has never seen it. An id that is called unused was not on the ledger when the call
+    /// came.
+    private void refused(Attempt attempt, boolean isUnused) {
         List<Attempt> all = attemptsAt(attempt.operation.id());
         all.subList(0, all.indexOf(attempt) + 1).stream()
                 .filter(earlier -> earlier.gateway.equals(attempt.gateway))
@@ -150,8 +148,17 @@ final class BankRecord {
                 placement == null || all.stream().anyMatch(other -> !other.ruledOut),
                 () -> attempt.gateway + " refused what is on the ledger as " + placement);
         REFUSED_NEVER_APPLIES.require(
-                !attempt.wasPlaced,
+                !attempt.wasPlaced
+                        || (!isUnused && all.stream().anyMatch(other -> !other.gateway.equals(attempt.gateway))),
                 () -> attempt.gateway + " refused what was on the ledger before the call: " + placement);
+    }
+
+    private void requirePlaceNamed(UUID id, Answer conflict) {
+        Placement other = placed.get(id);
+        Optional<String> place = Optional.ofNullable(other)
+                .filter(found -> Status.of(found.outcome()) == Status.APPLIED)
+                .map(found -> found.height() + "/" + found.index());
+        CERTIFIED_IS_TRUE.require(conflict.appliedAt().equals(place), () -> "a bank got " + conflict + " for " + other);
     }
 
     private void requireNotGivenUp(UUID id) {

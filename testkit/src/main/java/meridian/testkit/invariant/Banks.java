@@ -97,11 +97,6 @@ public final class Banks {
         if (isPromised(bank)) recordOf(bank).gaveUp(id);
     }
 
-    /// Whether a certified answer for this id was not marked as replayed.
-    public boolean hadFirstAnswer(int bank, UUID id) {
-        return recordOf(bank).hadFirstAnswer(id);
-    }
-
     public Read beginRead(int bank, String gateway, long minHeight, boolean ownFloor) {
         long seen = ownFloor && minHeight > 0 ? 0 : Math.max(highestEarly, highestOfBank.getOrDefault(bank, 0L));
         return new Read(bank, gateway, Math.max(minHeight, seen));
@@ -158,7 +153,6 @@ public final class Banks {
             } else {
                 recordOf(bank).requireTrue(id, answer, Math.min(certified, lookup.asOf()));
                 recordOf(bank).countIfFirst(id, answer);
-                recordOf(bank).showed(id);
             }
         }
 

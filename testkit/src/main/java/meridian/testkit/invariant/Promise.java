@@ -31,7 +31,7 @@ public enum Promise {
     STATUS_IS_OF_WHAT_WAS_SENT,
     /// An honest bank's id is on the ledger at most once.
     EXACTLY_ONCE,
-    /// At most one certified answer for an id is not marked as replayed.
+    /// At most one certified answer for an id is not marked as replayed, and its call came before the id was executed.
     ONE_FIRST_ANSWER,
     /// A refused attempt never applies, and neither does what a caller gave up by the manual.
     REFUSED_NEVER_APPLIES,

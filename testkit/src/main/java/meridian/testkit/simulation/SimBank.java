@@ -6,7 +6,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import meridian.client.Await;
-import meridian.client.ClientSettings;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -65,33 +64,17 @@ public final class SimBank {
         return await;
     }
 
-    /// Starts a spare on another machine, with an empty disk. As with `gateway add-spare`, the others are told first.
+    /// Starts a spare on another machine, with an empty disk.
     public SimGateway addSpare() {
-        int count = Math.min(gateways.size() + 1, ClientSettings.MAX_GATEWAYS);
-        gateways.forEach(each -> each.stateGateways(count));
-        return addGateway(count, true);
+        return addGateway(true);
     }
 
-    /// Starts a spare of a bank whose settings all leave the number out, as after an upgrade.
-    public SimGateway addSpareWithNoNumberStated() {
-        for (SimGateway each : gateways) {
-            each.stateGateways(0);
-            each.restart();
-        }
-        return addGateway(0, true);
-    }
-
-    /// Starts one that no settings count, such as a program that uses the SDK.
-    public SimGateway addUnannouncedSpare() {
-        return addGateway(0, true);
-    }
-
-    /// Starts another gateway with these settings, and tells the others nothing.
-    public SimGateway addGateway(int statedGateways, boolean isSpare) {
+    /// Starts another gateway, which opens unasked unless it is a spare.
+    public SimGateway addGateway(boolean isSpare) {
         String name = gateways.getFirst().name() + (char) ('a' + gateways.size());
         var added = new SimGateway(world, name, gateway.site(), index, roster, gateway.paymentKey(), isSpare);
         gateways.add(added);
-        added.stateGateways(statedGateways);
+
         added.start();
         return added;
     }

@@ -56,7 +56,6 @@ public final class SimGateway extends Host {
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
-    private int statedGateways = 1;
 
     private int takeovers;
 
@@ -127,15 +126,6 @@ public final class SimGateway extends Host {
         Endpoint next = reconnect();
         connections = next;
         next.listen(core());
-    }
-
-    /// Sets the number of gateways in its settings, where 0 leaves it out, and tells a running process of more.
-    public void stateGateways(int count) {
-        statedGateways = count;
-        if (!isUp() || count < 2) return;
-        process().run(() -> {
-            var _ = core().expectGateways(count, CALL_TIMEOUT);
-        });
     }
 
     public void hangIndex() {
@@ -258,7 +248,7 @@ public final class SimGateway extends Host {
                 List.of(),
                 founding.scheme,
                 bank,
-                world.tuning().client().withSpare(spare).withGateways(statedGateways),
+                world.tuning().client().withSpare(spare),
                 life.loop("gateway"),
                 life.loop("signer")::post,
                 new CurrentConnections(),

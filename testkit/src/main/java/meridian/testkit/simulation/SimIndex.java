@@ -32,7 +32,6 @@ final class SimIndex implements GatewayStore {
     private SimEarlyStore early = new SimEarlyStore();
     private long idleAtNanos;
     private boolean damaged;
-    private int twins;
 
     /// @param writer a loop of the gateway's process, on which writes finish
     /// @param indexed hears the height of each addition
@@ -51,7 +50,7 @@ final class SimIndex implements GatewayStore {
         additions.subList(0, additions.size() - lost).forEach(next::apply);
         next.evidence.addAll(evidence);
         next.early = early;
-        next.twins = twins;
+
         next.damaged = damaged;
         return next;
     }
@@ -64,16 +63,6 @@ final class SimIndex implements GatewayStore {
     /// Makes every lookup fail until the index is cleared.
     void damage() {
         damaged = true;
-    }
-
-    @Override
-    public int twins() {
-        return twins;
-    }
-
-    @Override
-    public void keepTwins(int count) {
-        twins = count;
     }
 
     @Override

@@ -102,7 +102,7 @@ class GatewayApiTest {
                 data,
                 new HttpSettings(ledger.freeAddress(), null),
                 List.of(new HostedBank(
-                        bank.bank(), bank.paymentKey(), bank.gatewayKey(), bank.tokenFile(), bank.tokens(), true, 2)),
+                        bank.bank(), bank.paymentKey(), bank.gatewayKey(), bank.tokenFile(), bank.tokens(), true)),
                 Duration.ZERO);
         try (var spare = GatewayProcess.start(settings, data, ClientSettings.DEFAULT)) {
             long batches = chainBatches();

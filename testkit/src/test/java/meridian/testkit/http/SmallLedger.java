@@ -130,8 +130,7 @@ final class SmallLedger implements AutoCloseable {
                     Path.of(bank + ".gateway"),
                     tokenOf(bank),
                     grantsOf(bank),
-                    false,
-                    1));
+                    false));
         }
         var settings = new GatewaySettings(
                 GATEWAY, Path.of("genesis.json"), Path.of(GATEWAY), httpOf(GATEWAY), hosted, Duration.ZERO);

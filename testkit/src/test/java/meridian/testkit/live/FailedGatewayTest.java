@@ -2,7 +2,7 @@ package meridian.testkit.live;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.live.LiveCluster.eventually;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -14,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import meridian.cli.cluster.Cluster;
@@ -21,7 +22,6 @@ import meridian.client.ClientSettings;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
 import meridian.client.host.HostedGateway;
-import meridian.gateway.GatewaySettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
@@ -53,81 +53,21 @@ class FailedGatewayTest {
     }
 
     @Test
-    void addSpareTellsTheWriterBeforeTheSpareRuns(@TempDir Path dir) throws Exception {
+    void aStatedNumberOfGatewaysIsIgnoredAndAddSpareLeavesNoneThatIsTooLow(@TempDir Path dir) throws Exception {
         try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
             Path writer = dir.resolve("cluster/gateway-1");
-            assertEquals(1, statedGateways(writer));
+            cluster.run("down gateway-1").succeeded();
+            stateGateways(writer, 1);
             try {
+                cluster.run("up").succeeded();
                 cluster.run("gateway add-spare B01 --port", portOfWriter(cluster) + 2)
                         .succeeded();
 
-                assertEquals(2, statedGateways(writer));
-                assertEquals(2, statedGateways(dir.resolve("cluster/gateway-2")));
-                assertTrue(Files.readString(writer.resolve("log")).contains("/v1/gateways/2"));
+                for (Path process : List.of(writer, dir.resolve("cluster/gateway-2")))
+                    assertFalse(
+                            Files.readString(process.resolve(Cluster.SETTINGS)).contains("\"gateways\""));
             } finally {
                 cluster.run("down");
-            }
-        }
-    }
-
-    @Test
-    void addSpareCountsAGatewayThatTheFolderDoesNotListAndItsOwnOnlyOnce(@TempDir Path dir) throws Exception {
-        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
-            Path writer = dir.resolve("cluster/gateway-1");
-            stateGateways(writer, 2);
-            String add = "gateway add-spare B01 --port " + (portOfWriter(cluster) + 2);
-            try {
-                Path obstacle = Files.createFile(dir.resolve("cluster/gateway-2"));
-                assertEquals(1, cluster.run(add).exitCode());
-                Files.delete(obstacle);
-                cluster.run(add).succeeded();
-
-                assertEquals(3, statedGateways(writer));
-                assertEquals(3, statedGateways(dir.resolve("cluster/gateway-2")));
-            } finally {
-                cluster.run("down");
-            }
-        }
-    }
-
-    @Test
-    void aListedSpareDoesNotStartBesideAWriterThatNoLongerCountsIt(@TempDir Path dir) throws Exception {
-        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
-            Path writer = dir.resolve("cluster/gateway-1");
-            String add = "gateway add-spare B01 --port " + (portOfWriter(cluster) + 2);
-            try {
-                cluster.run(add).succeeded();
-                cluster.run("down gateway-1 gateway-2").succeeded();
-                stateGateways(writer, 1);
-
-                cluster.run("up").failedWith("gateway-2 was not started");
-                eventually(
-                        "the writer pays",
-                        () -> cluster.run("pay B01-1 B02-1 1.00").exitCode() == 0);
-                cluster.run(add).succeeded();
-                assertEquals(2, statedGateways(writer));
-            } finally {
-                cluster.run("down");
-            }
-        }
-    }
-
-    /// An earlier release has no call for the count, and does not start with it in its settings.
-    @Test
-    void addSpareLeavesAGatewayOfAnEarlierReleaseAsItWas(@TempDir Path dir) throws Exception {
-        try (var cluster = LiveCluster.ofFour(dir.resolve("cluster"))) {
-            Path settings = dir.resolve("cluster/gateway-1").resolve(Cluster.SETTINGS);
-            String before = Files.readString(settings);
-            cluster.kill("gateway-1");
-            var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), portOfWriter(cluster));
-            HttpServer earlier = HttpServer.create(address, 0);
-            earlier.start();
-            try {
-                var adding = cluster.run("gateway add-spare B01 --port", portOfWriter(cluster) + 2);
-                assertEquals(before, Files.readString(settings));
-                adding.failedWith("earlier release");
-            } finally {
-                earlier.stop(0);
             }
         }
     }
@@ -137,13 +77,6 @@ class FailedGatewayTest {
         var settings = Json.parse(Files.readAllBytes(file));
         settings.path("banks").path(0).asObject().put("gateways", count);
         Files.write(file, Json.toBytes(settings));
-    }
-
-    private static int statedGateways(Path process) {
-        return GatewaySettings.read(process.resolve(Cluster.SETTINGS))
-                .banks()
-                .getFirst()
-                .gateways();
     }
 
     @Test

@@ -34,7 +34,7 @@ class BankCannotPayTest {
         suspend(true);
 
         assertEquals(Answer.uncertified(Status.PENDING, Reasons.BANK_SUSPENDED), promptly(alice.pay(bob, 2)));
-        assertEquals(Answer.uncertified(Status.REFUSED, Reasons.BANK_SUSPENDED), promptly(alice.pay(bob, 4)));
+        assertEquals(Answer.refusedAsUnused(Reasons.BANK_SUSPENDED), promptly(alice.pay(bob, 4)));
         assertEquals(Status.APPLIED, promptly(bank.submit(earlier.operation())).status());
         assertEquals(Reasons.BANK_SUSPENDED, problem());
 

@@ -62,12 +62,13 @@ class EarlyAnswersTest {
         Answer first = await(send(transfer, Await.FIRST));
         consortium.runFor(ofMillis(150));
 
-        assertFalse(patient.isDone() || first.replayed());
+        assertTrue(!patient.isDone() && first.replayed());
         assertEquals(1, gateway.core().status().batchesInFlight());
         assertEquals(indexed, gateway.core().status().indexedBatches());
 
         stall.end();
-        assertEquals(replayOf(first, Basis.COMMIT), await(patient));
+        assertEquals(
+                new Answer(Status.APPLIED, "", first.height(), first.index(), false, Basis.COMMIT), await(patient));
         consortium.await("the certificate is settled", () -> storedEarly().isEmpty());
     }
 

@@ -347,7 +347,7 @@ class FailoverTest {
     }
 
     @Test
-    void withoutFaultsEveryTransferOfImpatientCallersIsCalledNewExactlyOnce() {
+    void withoutFaultsImpatientCallersArePaidAndMoveNoWriter() {
         var callers = new ImpatientCallers(consortium, consortium.newDice()).start(bank, 100);
         consortium.runFor(ofSeconds(3));
         callers.stop();
@@ -355,16 +355,17 @@ class FailoverTest {
 
         List<UUID> paid = callers.idsThatAre(Status.APPLIED);
         assertTrue(paid.size() > 200);
-        assertTrue(paid.stream().allMatch(id -> consortium.checker().banks().hadFirstAnswer(bank.index(), id)));
+
         assertEquals(GatewayState.SPARE, spare.core().status().state());
     }
 
     @Test
-    void anOutcomeThatComesJustAsACallAtTheSpareTimesOutIsStillCalledNew() {
+    void aCallAtTheSpareThatGetsItsOutcomeJustInTimeIsNewAndAResendNever() {
         for (int millis = 10; millis < 130; millis += 5) {
             Operation transfer = transfer(1);
             Answer first = await(spare.submit(transfer, null, ofMillis(millis)));
-            assertFalse((first.isApplied() ? first : send(writer, transfer)).replayed(), millis + " ms");
+            assertFalse(first.replayed(), millis + " ms");
+            assertTrue(send(writer, transfer).replayed(), millis + " ms");
         }
     }
 

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.ClientSettings;
 import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Lane;
@@ -123,7 +122,7 @@ class GatewayBacklogTest {
 
         Payment excess = alice.pay(bob, 5);
         consortium.within(ofMillis(10)).await("the refusal", excess::isAnswered);
-        assertEquals(Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED), excess.answer());
+        assertEquals(Answer.refusedAsUnused(Reasons.OVERLOADED), excess.answer());
 
         slow.end();
         consortium.within(ofSeconds(5)).awaitAnswers(accepted);

@@ -218,7 +218,7 @@ class GatewayWritesTest {
         consortium.runFor(ofMillis(10));
         Payment excess = alice.pay(bob, 5);
         consortium.within(ofMillis(10)).await("the refusal", excess::isAnswered);
-        assertEquals(Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED), excess.answer());
+        assertEquals(Answer.refusedAsUnused(Reasons.OVERLOADED), excess.answer());
 
         stall.end();
         consortium.within(ofSeconds(5)).awaitAnswers(accepted);
@@ -231,7 +231,7 @@ class GatewayWritesTest {
         bank.submit(transfers(9, 1));
         consortium.runFor(ofMillis(1100));
 
-        assertEquals(Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED), send(transfer(bank.newId(), 1)));
+        assertEquals(Answer.refusedAsUnused(Reasons.OVERLOADED), send(transfer(bank.newId(), 1)));
     }
 
     @Test

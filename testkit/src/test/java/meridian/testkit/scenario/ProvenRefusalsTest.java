@@ -13,7 +13,6 @@ import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
@@ -21,9 +20,12 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
-/// A writer says `refused` only once members have told it, after the call, that nobody has taken over. In each test a
+/// A writer calls an id unused only once members have told it, after the call, that nobody has taken over. In each test
+/// a
 /// gateway that it has never heard of does take over, and pays.
 class ProvenRefusalsTest {
+    private static final Answer NOT_SENT = Answer.uncertified(Status.REFUSED, Reasons.NO_QUORUM);
+
     private final Consortium consortium = Simulation.withSeed(104)
             .standbys(1)
             .tuned(tuning ->
@@ -45,7 +47,7 @@ class ProvenRefusalsTest {
         List<SimNode> down = List.copyOf(consortium.voters().subList(0, 2));
         down.forEach(SimNode::kill);
         consortium.runFor(ofSeconds(3));
-        assertEquals(Status.REFUSED, send(writer, transfer()).status());
+        assertEquals(NOT_SENT, send(writer, transfer()));
 
         letTheWriterHearOnlyAnswersToPolls();
         down.forEach(SimNode::start);
@@ -69,42 +71,32 @@ class ProvenRefusalsTest {
     }
 
     @Test
-    void aWriterThatIsCutOffWithALiarKnowsNoFateByDefault() {
-        writer.stateGateways(0);
-        writer.restart();
-        consortium.runFor(ofSeconds(3));
-        cutTheWriterOffWithALiar();
-
-        assertEquals(Status.UNKNOWN, send(writer, paidByANewcomer()).status());
-    }
-
-    @Test
-    void anOnlyGatewayKnowsNoFateOnceItHasBeenToldOfASpare() {
-        cutTheWriterOffWithALiar();
-        assertEquals(Status.REFUSED, send(writer, transfer()).status());
-
-        assertEquals(Status.UNKNOWN, send(writer, paidBy(bank.addSpare())).status());
-    }
-
-    @Test
-    void aWipedWriterKnowsOfItsSpareFromItsSettings() {
+    void aQuorumsWordMakesARefusalSayUnusedAtEitherGateway() {
         SimGateway spare = bank.addSpare();
-        spare.kill();
-        writer.wipe();
-        writer.start();
-        consortium.runFor(ofSeconds(3));
+        consortium.runFor(ofSeconds(2));
+        fillTheWriter();
+
+        for (SimGateway gateway : List.of(writer, spare)) {
+            Answer answer = send(gateway, transfer());
+            assertEquals(Status.REFUSED, answer.status());
+            assertTrue(answer.unused());
+        }
+    }
+
+    @Test
+    void aWriterThatIsCutOffWithALiarRefusesOnlyItsOwnAttempt() {
         cutTheWriterOffWithALiar();
-        spare.start();
+
+        assertEquals(NOT_SENT, send(writer, paidByANewcomer()));
+    }
+
+    @Test
+    void aWriterThatHasHeardFromASpareKnowsNoFateInAnOutage() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(2));
+        cutTheWriterOffWithALiar();
 
         assertEquals(Status.UNKNOWN, send(writer, paidBy(spare)).status());
-    }
-
-    @Test
-    @KnownBug("refused what was on the ledger before the call")
-    void aWriterWhoseSettingsFalselySayThatItIsAloneKnowsNoFate() {
-        cutTheWriterOffWithALiar();
-
-        assertEquals(Status.UNKNOWN, send(writer, paidByANewcomer()).status());
     }
 
     /// The writer cannot tell this from an outage in which the other two members are down.
@@ -138,7 +130,7 @@ class ProvenRefusalsTest {
     }
 
     private Operation paidByANewcomer() {
-        return paidBy(bank.addUnannouncedSpare());
+        return paidBy(bank.addSpare());
     }
 
     private Operation paidBy(SimGateway gateway) {

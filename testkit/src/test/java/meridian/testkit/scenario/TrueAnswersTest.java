@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -245,22 +244,6 @@ class TrueAnswersTest {
         writer.resume();
         bank.switchTo(writer);
         assertTrue(await(atWriter).replayed());
-    }
-
-    @Test
-    void theFirstReportOfAnOutcomeIsNotAReplayEvenIfTheFirstAttemptTimedOut() {
-        for (Duration pause : List.of(Duration.ZERO, ofSeconds(2))) {
-            Operation transfer = transfer();
-            var slow = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
-            assertEquals(
-                    Status.PENDING,
-                    await(writer.submit(transfer, null, ofMillis(1))).status());
-            slow.end();
-            consortium.runFor(pause);
-
-            assertFalse(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
-            assertTrue(await(writer.submit(transfer, null, ofSeconds(1))).replayed());
-        }
     }
 
     @Test

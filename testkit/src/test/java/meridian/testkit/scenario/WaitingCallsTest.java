@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
-import meridian.client.ClientSettings;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.committee.Peer;
@@ -53,12 +52,6 @@ class WaitingCallsTest {
         consortium.runFor(ofMillis(100));
         for (int i = 0; i < 5 && resend.get() != null; i++) System.gc();
         assertNull(resend.get());
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {Integer.MIN_VALUE, 0, ClientSettings.MAX_GATEWAYS + 1})
-    void noWriterIsMadeToWaitForGatewaysThatCannotExist(int count) {
-        assertThrows(IllegalArgumentException.class, () -> writer.core().expectGateways(count, ofMinutes(1)));
     }
 
     @Test

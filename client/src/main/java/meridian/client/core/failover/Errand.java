@@ -12,7 +12,6 @@ import meridian.client.Lookup;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.core.write.Submission;
-import meridian.client.core.write.Untold;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Outcome;
@@ -24,7 +23,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// The messages on a [Line]: the calls that only the writer can answer, its one question, and the answers.
+/// The messages on a [Line]: the calls that only the writer can answer, and the answers.
 sealed interface Errand extends Writable {
     int MAX_REASON_BYTES = 64;
 
@@ -36,7 +35,7 @@ sealed interface Errand extends Writable {
             .with(
                     5,
                     AskShown.class,
-                    in -> new AskShown(in.u64(), in.list(Submission.MAX_OPERATIONS, Untold.Place::read)))
+                    in -> new AskShown(in.u64(), in.list(Submission.MAX_OPERATIONS, AskShown.Place::read)))
             .with(
                     6,
                     WereShown.class,
@@ -109,9 +108,10 @@ sealed interface Errand extends Writable {
             return all.status(at) == all.status(at - 1)
                     && all.reason(at).equals(all.reason(at - 1))
                     && all.replayed(at) == all.replayed(at - 1)
+                    && all.unused(at) == all.unused(at - 1)
                     && all.basis(at) == all.basis(at - 1)
                     && all.height(at) == all.height(at - 1)
-                    && (!all.status(at).isCertified() || all.index(at) == all.index(at - 1) + 1);
+                    && all.index(at) == all.index(at - 1) + (all.status(at).isCertified() ? 1 : 0);
         }
 
         @Override
@@ -157,15 +157,34 @@ sealed interface Errand extends Writable {
         }
     }
 
-    /// The writer's question: see `FirstAnswers`.
-    record AskShown(long number, List<Untold.Place> places) implements Errand {
+    /// A writer of release 3.0.0 waits for the answer before it calls a resend's outcome new, which it does only if no
+    /// spare has shown that outcome.
+    record AskShown(long number, List<Place> places) implements Errand {
+        record Place(long height, int index) implements Writable {
+            static Place read(Reader in) {
+                return new Place(in.u64(), in.u32());
+            }
+
+            @Override
+            public void write(Writer out) {
+                out.u64(height).u32(index);
+            }
+        }
+
+        /// Any outcome may have been shown. The writer counts its spares by asking for a height that none has.
+        WereShown answer() {
+            var shown = new BitSet();
+            for (int i = 0; i < places.size(); i++) shown.set(i, places.get(i).height != Long.MAX_VALUE);
+            return new WereShown(number, shown);
+        }
+
         @Override
         public void write(Writer out) {
             out.u64(number).list(places);
         }
     }
 
-    /// The positions of those that the spare has `Shown`.
+    /// The positions of those that the spare may have shown.
     record WereShown(long number, BitSet positions) implements Errand {
         @Override
         public void write(Writer out) {
@@ -205,18 +224,22 @@ sealed interface Errand extends Writable {
         return new Lookup(in.optional(Errand::readAnswer), in.optional(kind -> kind.oneOf(Kind.values())), in.u64());
     }
 
+    /// On a line `refused` always says that the id is unused, as release 3.0.0 reads it.
     private static Answer readAnswer(Reader in) {
+        Status status = in.oneOf(Status.values());
         return new Answer(
-                in.oneOf(Status.values()),
+                status,
                 in.text(MAX_REASON_BYTES),
                 in.u64(),
                 in.u32(),
                 in.bool(),
-                in.oneOf(Basis.values()));
+                in.oneOf(Basis.values()),
+                status == Status.REFUSED);
     }
 
     private static Writer writeAnswer(Writer out, Answer answer) {
-        out.u8(answer.status().ordinal()).text(answer.reason());
+        Status status = answer.status() == Status.REFUSED && !answer.unused() ? Status.UNKNOWN : answer.status();
+        out.u8(status.ordinal()).text(answer.reason());
         return out.u64(answer.height())
                 .u32(answer.index())
                 .bool(answer.replayed())

@@ -121,9 +121,7 @@ final class Forwards {
                     replied(found);
                 }
                 case Errand.Used used -> replied(used);
-                case Errand.AskShown(long number, var places) ->
-                    current.send(Errand.encode(
-                            new Errand.WereShown(number, callers.shown().among(places))));
+                case Errand.AskShown question -> current.send(Errand.encode(question.answer()));
                 case Errand.Late late -> early.adopt(late.certificate());
                 case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
             }
@@ -215,7 +213,7 @@ final class Forwards {
             submission.certify(
                     position, first.status(), first.reason(), first.height(), index, first.replayed(), first.basis());
         } else {
-            submission.answer(position, first.status(), first.reason());
+            submission.answer(position, first);
         }
     }
 

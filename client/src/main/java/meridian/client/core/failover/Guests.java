@@ -1,6 +1,5 @@
 package meridian.client.core.failover;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +15,6 @@ import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Fitness;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Tenure;
-import meridian.client.core.write.Untold;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
@@ -32,13 +30,6 @@ public final class Guests {
 
     /// A spare probes twice a second.
     private static final long GONE_NANOS = 10_000_000_000L;
-    /// A little before a spare that hears no writer answers from its own index.
-    private static final long ALONE_NANOS = 1_100_000_000;
-
-    private static final long COUNTING_GAP_NANOS = 100_000_000;
-
-    /// No spare has shown it.
-    private static final Untold.Place NOWHERE = new Untold.Place(Long.MAX_VALUE, 0);
 
     /// What the writer knows of ids, for its spares' readers.
     public interface Lookups {
@@ -53,7 +44,6 @@ public final class Guests {
     private final Fitness fitness;
     private final Lookups reads;
     private final Map<Long, Guest> bySpare = new HashMap<>();
-    private boolean isCounting;
 
     public Guests(Environment environment, Tenure tenure, Fitness fitness, Lookups reads) {
         this.environment = environment;
@@ -71,54 +61,16 @@ public final class Guests {
             guest = new Guest(letter, carrier);
             bySpare.put(letter.spare(), guest);
         }
-        tenure.writes().callers().untold().twinned(1);
+        tenure.metAnother();
         guest.receive(carrier, letter);
     }
 
     public void tick() {
         long now = loop.nanoTime();
-        Untold untold = tenure.writes().callers().untold();
-        forgetIfOneIsMissing();
-        if (bySpare.size() > untold.twins() && !isCounting) count(untold);
+
         for (Guest guest : List.copyOf(bySpare.values())) {
             if (now - guest.heardNanos > GONE_NANOS) guest.close();
-            else if (now - guest.heardNanos > ALONE_NANOS)
-                tenure.writes().callers().untold().forget();
         }
-    }
-
-    private void forgetIfOneIsMissing() {
-        Untold untold = tenure.writes().callers().untold();
-        if (bySpare.size() < untold.twins()) untold.forget();
-    }
-
-    /// A spare that has started again is a new guest, and letters of its old self may come at any later time. Only
-    /// those that answer one question were alive together.
-    private void count(Untold untold) {
-        isCounting = true;
-        long deadlineNanos = loop.nanoTime() + ALONE_NANOS;
-        var alive = new ArrayList<Guest>();
-        for (Guest guest : List.copyOf(bySpare.values())) {
-            var _ = guest.askShown(List.of(NOWHERE), deadlineNanos).thenAccept(shown -> {
-                if (shown.isEmpty()) alive.add(guest);
-                untold.twinned(alive.size());
-            });
-        }
-        loop.after(COUNTING_GAP_NANOS, () -> isCounting = false);
-    }
-
-    /// The positions of those outcomes that some spare had shown when this was called. One that does not say so
-    /// in time may have shown all.
-    public CompletableFuture<BitSet> shownAmong(List<Untold.Place> places, long deadlineNanos) {
-        forgetIfOneIsMissing();
-        var shown = CompletableFuture.completedFuture(new BitSet());
-        for (Guest guest : bySpare.values()) {
-            shown = shown.thenCombine(guest.askShown(places, deadlineNanos), (all, more) -> {
-                all.or(more);
-                return all;
-            });
-        }
-        return shown;
     }
 
     /// Gives each spare those of these early certificates that it has not had. The highest is first.
@@ -138,8 +90,7 @@ public final class Guests {
         final Line line = new Line(loop, this::carry);
         final Set<Submission> waiting = new LinkedHashSet<>();
         final Set<Peer.Node> repliedThrough = new HashSet<>();
-        final Map<Long, CompletableFuture<BitSet>> questions = new HashMap<>();
-        long nextQuestion;
+
         Peer.Node route;
         long serial;
         long probed;
@@ -193,32 +144,20 @@ public final class Guests {
                     var _ = reads.usedAmong(find.ids(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
                             .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
                 }
-                case Errand.WereShown(long question, var positions) -> shown(question, positions);
-                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _, Errand.Late _ -> {}
-            }
-        }
 
-        CompletableFuture<BitSet> askShown(List<Untold.Place> places, long deadlineNanos) {
-            long question = nextQuestion++;
-            var positions = new CompletableFuture<BitSet>();
-            questions.put(question, positions);
-            var all = new BitSet();
-            all.set(0, places.size());
-            loop.after(deadlineNanos - loop.nanoTime(), () -> shown(question, all));
-            if (line.hasRoom() && places.size() <= Submission.MAX_OPERATIONS)
-                answer(new Errand.AskShown(question, places));
-            return positions;
+                case Errand.Submitted _,
+                        Errand.Found _,
+                        Errand.Used _,
+                        Errand.AskShown _,
+                        Errand.WereShown _,
+                        Errand.Late _ -> {}
+            }
         }
 
         void share(Certificate<Outcome> late) {
             if (late.statement().height() <= sharedHeight || !line.hasRoom()) return;
             sharedHeight = late.statement().height();
             answer(new Errand.Late(0, late));
-        }
-
-        private void shown(long question, BitSet positions) {
-            CompletableFuture<BitSet> asked = questions.remove(question);
-            if (asked != null) asked.complete(positions);
         }
 
         private void submit(Errand.Submit errand) {

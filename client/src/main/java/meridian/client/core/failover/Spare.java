@@ -199,7 +199,7 @@ public final class Spare {
     }
 
     private void heard(Letter letter) {
-        tenure.heardFrom(letter.opening());
+        tenure.metAnother();
         boolean wasInTouch = hearsWriter();
         heardNanos = loop.nanoTime();
         carried();

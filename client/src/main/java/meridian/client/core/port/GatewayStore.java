@@ -52,12 +52,6 @@ public interface GatewayStore {
 
     EarlyStore early();
 
-    /// The last count that [#keepTwins] stored in an earlier life, or 0.
-    int twins();
-
-    /// Stores, in the background, how many other gateways the bank has. It outlives [#clear].
-    void keepTwins(int count);
-
     /// A point on the bank's chain.
     ///
     /// @param height of the block that applied the head

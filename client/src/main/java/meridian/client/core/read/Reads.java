@@ -23,7 +23,6 @@ import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.Queries;
-import meridian.client.core.write.Shown;
 import meridian.client.core.write.Tenure;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.Finding;
@@ -59,7 +58,6 @@ public final class Reads implements Guests.Lookups {
     private final Tenure tenure;
     private final Spare spare;
     private final List<Runnable> paused = new ArrayList<>();
-    private boolean isIntroducing;
 
     public Reads(
             Environment environment,
@@ -168,12 +166,8 @@ public final class Reads implements Guests.Lookups {
             long fromHeight, int fromIndex, long minHeight, boolean hasCaller, long deadlineNanos) {
         CompletableFuture<Feed> page = page(fromHeight, fromIndex, minHeight, deadlineNanos);
         if (!hasCaller) return page;
-        return page.thenCompose(feed -> feed.entries().isEmpty()
-                        ? completedFuture(feed)
-                        : showThrough(feed.entries().getLast().height(), deadlineNanos)
-                                .thenApply(_ -> feed))
-                .thenCompose(feed -> reach(Math.max(minHeight, feed.throughHeight()), deadlineNanos)
-                        .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
+        return page.thenCompose(feed -> reach(Math.max(minHeight, feed.throughHeight()), deadlineNanos)
+                .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
     }
 
     private CompletableFuture<Feed> page(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
@@ -192,33 +186,6 @@ public final class Reads implements Guests.Lookups {
         });
     }
 
-    public CompletableFuture<?> showThrough(long height, long deadlineNanos) {
-        shown().addAllThrough(height);
-        return onceIntroduced(height, height, deadlineNanos);
-    }
-
-    /// Holds back what shows outcomes up to this height until any `Introduction` has been made.
-    public <T> CompletableFuture<T> onceIntroduced(T outcomes, long height, long deadlineNanos) {
-        Supplier<CompletableFuture<T>> attempt = () -> {
-            if (tenure.mayShowThrough(height)) return completedFuture(outcomes);
-            introduce(height, deadlineNanos);
-            return later("the bank's writer has not answered this gateway, whose settings leave `gateways` out");
-        };
-        return retrying(deadlineNanos, attempt, attempt);
-    }
-
-    /// One question serves all who wait. One to the writer counts as a caller, for whom a failed writer is replaced.
-    private void introduce(long height, long deadlineNanos) {
-        if (isIntroducing || tenure.mayShowThrough(height)) return;
-        CompletableFuture<?> question;
-        if (height > tenure.chain().knownHeight())
-            question = headFrom(floor.leastState(height), deadlineNanos).thenRun(() -> loop.post(this::wake));
-        else if (tenure.seeksWriter()) question = spare.usedAmong(List.of(), height, deadlineNanos);
-        else return;
-        isIntroducing = true;
-        var _ = question.whenComplete((_, _) -> isIntroducing = false);
-    }
-
     /// The positions of the ids that the writer knows, once that covers every batch up to the bank's head.
     @Override
     public CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
@@ -229,25 +196,23 @@ public final class Reads implements Guests.Lookups {
     private CompletableFuture<BitSet> usedAmongOnce(List<UUID> ids, long minHeight, long deadlineNanos) {
         if (tenure.seeksWriter())
             return spare.usedAmong(ids, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
-        return certifiedAmong(ids, minHeight, true, deadlineNanos);
+        return certifiedAmong(ids, minHeight, deadlineNanos);
     }
 
     /// The same by what this gateway knows, whether or not it writes.
-    public CompletableFuture<BitSet> certifiedAmong(
-            List<UUID> ids, long minHeight, boolean hasCaller, long deadlineNanos) {
+    public CompletableFuture<BitSet> certifiedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
         return head(minHeight, deadlineNanos).thenCompose(head -> {
             Supplier<CompletableFuture<BitSet>> attempt =
-                    () -> usedAmong(ids, head.proof.state().head(), hasCaller, deadlineNanos);
+                    () -> usedAmong(ids, head.proof.state().head());
             return retrying(deadlineNanos, attempt, attempt);
         });
     }
 
-    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last, boolean hasCaller, long deadlineNanos) {
-        if (hasCaller) introduce(tenure.chain().marker().height(), deadlineNanos);
-        boolean mayUseIndex = hasCaller ? tenure.mayAnswerFromIndex() : tenure.trustsIndex();
+    private CompletableFuture<BitSet> usedAmong(List<UUID> ids, ChainHead last) {
+
         boolean hasIndexed =
                 last.sequence() <= tenure.chain().length() && tenure.chain().unindexedOperations() == 0;
-        if (!mayUseIndex || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
+        if (!tenure.trustsIndex() || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
             return later("the gateway is behind its chain");
         }
         var used = new BitSet();
@@ -281,12 +246,8 @@ public final class Reads implements Guests.Lookups {
         Answer answer = found.answer();
         if (answer == null || !isCertified(found)) return found;
         floor.returned(answer.height());
-        shown().add(answer.height(), answer.index());
-        return new Lookup(answer, found.kind(), floor.give(floor.certifiedHeight()));
-    }
 
-    public Shown shown() {
-        return tenure.writes().callers().shown();
+        return new Lookup(answer, found.kind(), floor.give(floor.certifiedHeight()));
     }
 
     private static boolean isCertified(Lookup lookup) {

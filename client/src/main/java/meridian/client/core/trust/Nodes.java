@@ -236,11 +236,6 @@ public final class Nodes {
         heardNanos.put(peer, loop.nanoTime());
     }
 
-    /// Whether more than f members have been heard lately, so that every quorum has one who would bring its news.
-    public boolean areInTouch() {
-        return areHeardWithin(IN_TOUCH_NANOS);
-    }
-
     public int membersInTouch() {
         return heardWithin(IN_TOUCH_NANOS);
     }

@@ -3,6 +3,7 @@ package meridian.client.core.write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.UUID;
+import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -30,7 +31,7 @@ public final class Admission {
 
     private final GatewayStore store;
     private final Outbox outbox;
-    private final Callers callers;
+
     private final Submission submission;
     private final @Nullable Denial denial;
     private final byte[] packed;
@@ -39,11 +40,10 @@ public final class Admission {
     /// The last parcel that held an id and had no certificate.
     private @Nullable Parcel awaited;
 
-    private Admission(
-            GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
+    private Admission(GatewayStore store, Outbox outbox, Submission submission, @Nullable Denial denial) {
         this.store = store;
         this.outbox = outbox;
-        this.callers = callers;
+
         this.submission = submission;
         this.denial = denial;
         packed = submission.operations();
@@ -52,15 +52,14 @@ public final class Admission {
 
     /// Answers or queues every position that has no answer yet. One denial covers the whole submission, so that no
     /// operation overtakes an earlier one that was turned away.
-    static void admit(
-            GatewayStore store, Outbox outbox, Callers callers, Submission submission, @Nullable Denial denial) {
-        new Admission(store, outbox, callers, submission, denial).run();
+    static void admit(GatewayStore store, Outbox outbox, Submission submission, @Nullable Denial denial) {
+        new Admission(store, outbox, submission, denial).run();
         submission.lookedAt();
     }
 
     /// Answers the positions whose ids are known, and leaves the rest as they are.
-    static void replay(GatewayStore store, Outbox outbox, Callers callers, Submission submission) {
-        var admission = new Admission(store, outbox, callers, submission, null);
+    static void replay(GatewayStore store, Outbox outbox, Submission submission) {
+        var admission = new Admission(store, outbox, submission, null);
         for (; admission.cursor.next(); admission.position++) {
             if (!submission.isAnswered(admission.position)) admission.replay();
         }
@@ -131,7 +130,7 @@ public final class Admission {
     /// Takes `count` operations from the cursor on, and leaves it at the last of them.
     private void admitNew(int count, int bytes) {
         if (denial == null) {
-            outbox.makeRoom(count, bytes, callers);
+            outbox.makeRoom(count, bytes);
             submission.enqueued();
         }
         for (int left = count; ; cursor.next(), position++) {
@@ -151,7 +150,7 @@ public final class Admission {
             Link link = parcel.result();
             if (!parcel.isCertifiedFor(submission)) awaited = parcel;
             if (!parcel.holds(slot, packed, cursor) && !agreesWithAnother(cursor, parcel.isCancel(slot))) {
-                if (parcel.isCertifiedFor(submission)) submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
+                if (parcel.isCertifiedFor(submission)) submission.conflict(position, parcel.answerAt(slot));
                 else if (denial != null) leavePending(position);
                 else parcel.conflictOnceCertified(slot, submission, position, Reasons.ID_REUSED);
             } else if (link == null) {
@@ -169,15 +168,14 @@ public final class Admission {
         if (entry.sameFields() || agreesWithAnother(cursor, entry.outcome() == Outcome.CANCELLED)) {
             tell(entry.outcome(), entry.height(), entry.index());
         } else {
-            submission.answer(position, Status.CONFLICT, Reasons.ID_REUSED);
+            submission.conflict(
+                    position, Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT));
         }
         return true;
     }
 
     private void tell(Outcome outcome, long height, int index) {
-        var due = new FirstAnswers.Due(submission, position, outcome, height, index, Basis.COMMIT);
-        if (callers.untold().take(height, index)) callers.firstAnswers().tell(due);
-        else due.tell(true);
+        submission.certify(position, outcome, height, index, true, Basis.COMMIT);
     }
 
     /// A plain cancel gets the outcome of whatever holds its id, and any other kind gets that of a cancel. But a cancel

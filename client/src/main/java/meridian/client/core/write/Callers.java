@@ -17,9 +17,6 @@ public final class Callers {
 
     private final Loop loop;
     private final Supplier<String> whyUnanswered;
-    private final Untold untold;
-    private final Shown shown = new Shown();
-    private final FirstAnswers firstAnswers;
     private final Wishes wishes;
     private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
@@ -29,24 +26,12 @@ public final class Callers {
     private long sweepNanos;
 
     /// @param whyUnanswered the reason to give those whose time runs out
-    Callers(Loop loop, Untold untold, Supplier<String> whyUnanswered) {
-        this.untold = untold;
+    Callers(Loop loop, Supplier<String> whyUnanswered) {
+
         this.loop = loop;
-        firstAnswers = new FirstAnswers(loop, this);
+
         wishes = new Wishes(loop::nanoTime);
         this.whyUnanswered = whyUnanswered;
-    }
-
-    public Untold untold() {
-        return untold;
-    }
-
-    public Shown shown() {
-        return shown;
-    }
-
-    public FirstAnswers firstAnswers() {
-        return firstAnswers;
     }
 
     public Wishes wishes() {
@@ -101,7 +86,7 @@ public final class Callers {
     }
 
     public void leavePending(Submission submission, String reason) {
-        submission.proofEnded(false);
+        submission.proofEnded();
         submission.leaveRestPending(reason);
         update(submission);
     }

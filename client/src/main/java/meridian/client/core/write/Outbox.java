@@ -150,14 +150,13 @@ public final class Outbox {
     }
 
     /// Sees to it that the next operations share a batch.
-    void makeRoom(int count, int bytes, Callers callers) {
+    void makeRoom(int count, int bytes) {
         Parcel last = queued.peekLast();
         boolean fits = last != null
                 && last.count() + count <= settings.maxBatchOperations()
                 && last.sizeBytes() + bytes <= Limits.BATCH_BYTES;
         if (fits) return;
         queued.add(new Parcel(bytes, loop.nanoTime()));
-        queued.getLast().begunFor(callers);
     }
 
     /// Adds an operation whose id is new, after [#makeRoom].
@@ -165,7 +164,7 @@ public final class Outbox {
         Parcel parcel = queued.getLast();
         int slot = parcel.append(submission.operations(), cursor);
         ids.put(cursor.idHigh(), cursor.idLow(), parcel, slot);
-        parcel.await(slot, submission, position);
+        parcel.awaitOwn(slot, submission, position);
         queuedOperations++;
     }
 

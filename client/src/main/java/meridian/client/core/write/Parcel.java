@@ -7,18 +7,19 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import meridian.client.Answer;
 import meridian.client.Basis;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.proof.BatchResult;
 import org.jspecify.annotations.Nullable;
 
 /// The operations of one batch and the callers who wait for them, from being gathered until being indexed.
@@ -30,7 +31,7 @@ final class Parcel {
         final int slot;
         /// The reason of the conflict that they get in place of the outcomes, if any.
         final @Nullable String conflict;
-        /// Whether its call came before the batch was signed, and so before anyone could be told an outcome.
+        /// Whether its call put these operations here, and so is the one that gets no replay.
         final boolean isOriginal;
 
         int length = 1;
@@ -61,20 +62,9 @@ final class Parcel {
     private long earlyNanos;
     private int answeredEarly;
 
-    /// The slots whose outcomes a caller has been told, until [Untold] keeps that.
-    private final BitSet told = new BitSet();
-
-    private @Nullable Callers gateway;
-    private long era;
-
     Parcel(int expectedBytes, long begunNanos) {
         operations = new byte[expectedBytes];
         this.begunNanos = begunNanos;
-    }
-
-    void begunFor(Callers callers) {
-        gateway = callers;
-        era = callers.untold().era();
     }
 
     long begunNanos() {
@@ -171,10 +161,15 @@ final class Parcel {
     /// Gives a position of a submission the outcome of a slot, once there is a certificate that it takes.
     void await(int slot, Submission submission, int position) {
         if (early != null && submission.takes(earlyBasis)) {
-            tell(early, earlyBasis, slot, submission, position, false);
-        } else if (!extendLastRun(slot, submission, position, null)) {
-            add(new Run(submission, position, slot, null, batch == null));
+            tell(early, earlyBasis, slot, submission, position, true);
+        } else {
+            join(slot, submission, position, null, false);
         }
+    }
+
+    /// The same for the call that has just appended the slot.
+    void awaitOwn(int slot, Submission submission, int position) {
+        join(slot, submission, position, null, true);
     }
 
     /// Whether it has a certificate that this submission takes.
@@ -184,11 +179,13 @@ final class Parcel {
 
     /// Gives a position a conflict once this parcel [#isCertifiedFor] it. Until then a takeover could void the parcel.
     void conflictOnceCertified(int slot, Submission submission, int position, String reason) {
-        if (!extendLastRun(slot, submission, position, reason)) add(new Run(submission, position, slot, reason, false));
+        join(slot, submission, position, reason, false);
     }
 
     /// Callers may retry for as long as an outage lasts, and one that has left is charged to nobody.
-    private void add(Run run) {
+    private void join(int slot, Submission submission, int position, @Nullable String conflict, boolean isOriginal) {
+        if (extendLastRun(slot, submission, position, conflict, isOriginal)) return;
+        var run = new Run(submission, position, slot, conflict, isOriginal);
         runs.add(run);
         run.submission.whenHandedBack(() -> runs.remove(run));
     }
@@ -213,13 +210,7 @@ final class Parcel {
         if (result != null) return;
         result = proven;
         if (answeredEarly > 0) callers.confirmed(answeredEarly, earlyNanos);
-        List<Run> answered = answerRuns(proven, Basis.COMMIT);
-        var untold = new BitSet(count);
-        untold.set(0, count);
-        untold.andNot(told);
-        if (isOnlyTeller())
-            callers.untold().add(proven.result().height(), proven.result().firstIndex(), untold);
-        hand(answered, Basis.COMMIT, callers);
+        hand(answerRuns(proven, Basis.COMMIT), Basis.COMMIT, callers);
     }
 
     private List<Run> answerRuns(Link proven, Basis basis) {
@@ -228,33 +219,20 @@ final class Parcel {
         for (Run run : due) {
             for (int i = 0; i < run.length; i++) {
                 if (run.conflict == null)
-                    tell(proven, basis, run.slot + i, run.submission, run.position + i, run.isOriginal);
+                    tell(proven, basis, run.slot + i, run.submission, run.position + i, !run.isOriginal);
+                else if (run.conflict.equals(Reasons.ID_REUSED))
+                    run.submission.conflict(run.position + i, answerAt(run.slot + i));
                 else run.submission.answer(run.position + i, Status.CONFLICT, run.conflict);
             }
         }
         return due;
     }
 
-    /// For each slot, the first caller that still waits is told that it is no replay.
-    private void tell(Link proven, Basis basis, int slot, Submission submission, int position, boolean isOriginal) {
-        if (submission.isAnswered(position)) return;
-        boolean replayed = told.get(slot) || !(isOriginal || isOnlyTeller());
-        int index = proven.result().firstIndex() + slot;
-        var due = new FirstAnswers.Due(
-                submission,
-                position,
-                proven.outcomes().get(slot),
-                proven.result().height(),
-                index,
-                basis);
-        if (replayed || isOriginal || gateway == null) due.tell(replayed);
-        else gateway.firstAnswers().tell(due);
-        told.set(slot);
-    }
-
-    /// See [Untold#era].
-    private boolean isOnlyTeller() {
-        return gateway == null || gateway.untold().era() == era;
+    private static void tell(
+            Link proven, Basis basis, int slot, Submission submission, int position, boolean replayed) {
+        BatchResult result = proven.result();
+        submission.certify(
+                position, proven.outcomes().get(slot), result.height(), result.firstIndex() + slot, replayed, basis);
     }
 
     private void hand(List<Run> answered, Basis basis, Callers callers) {
@@ -264,12 +242,14 @@ final class Parcel {
         }
     }
 
-    private boolean extendLastRun(int slot, Submission submission, int position, @Nullable String conflict) {
+    private boolean extendLastRun(
+            int slot, Submission submission, int position, @Nullable String conflict, boolean isOriginal) {
         if (runs.isEmpty()) return false;
         Run last = runs.getLast();
         boolean adjoins = last.submission.equals(submission)
                 && last.position + last.length == position
                 && last.slot + last.length == slot
+                && last.isOriginal == isOriginal
                 && Objects.equals(last.conflict, conflict);
         if (adjoins) last.length++;
         return adjoins;

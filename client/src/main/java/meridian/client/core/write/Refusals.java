@@ -5,11 +5,9 @@ import static java.util.Comparator.reverseOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Certificates;
-import meridian.client.core.trust.Fitness;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.protocol.committee.Committee;
@@ -19,14 +17,13 @@ import meridian.protocol.message.ClientMessage;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
-/// The only place where an answer becomes `refused`, which says that an id is unused. A writer knows every id until
-/// another gateway takes over, and no earlier news rules that out. So it polls the members after it has turned a call
-/// away, and each names the last opening that it has executed.
+/// The only place where an answer becomes `refused`. A writer knows every id until another gateway takes over, and no
+/// earlier news rules that out. So it polls the members after it has turned a call away, and each names the last
+/// opening that it has executed.
 ///
-/// A quorum that names this life's includes an honest signer of every certificate, and is proof. An outage leaves too
-/// few for that. Then only a bank's word that it runs one gateway rules a takeover out, and not even that if this
-/// gateway or a member knows better. So enough members are still asked to include a signer. Otherwise the answer stays
-/// `unknown`.
+/// A quorum that names this life's includes an honest signer of every certificate, and proves the ids unused. An outage
+/// leaves too few for that. A writer that seems alone then says `refused` with no such claim, once enough members to
+/// include a signer know no better. Otherwise the answer stays `unknown`.
 public final class Refusals {
     /// Members answer from their network's threads, also in an overload.
     private static final long PATIENCE_NANOS = 1_000_000_000;
@@ -34,15 +31,15 @@ public final class Refusals {
     private static final long POLL_GAP_NANOS = 5_000_000;
 
     /// @param poll the first that is sent after the question
-    private record Unproven(Consumer<Boolean> verdict, long poll, long untilNanos) {}
+    private record Unproven(Submission submission, long poll, long untilNanos) {}
 
-    private final Environment environment;
     private final Loop loop;
     private final Certificates certificates;
     private final Floor floor;
-    private final Fitness fitness;
+
     private final Nodes nodes;
     private final Callers callers;
+    private final BooleanSupplier seemsAlone;
     private final ArrayDeque<Unproven> unproven = new ArrayDeque<>();
 
     /// For each member, the last poll of this epoch to which it named this life's opening, and another one.
@@ -57,14 +54,15 @@ public final class Refusals {
             Environment environment,
             Certificates certificates,
             Floor floor,
-            Fitness fitness,
             Nodes nodes,
-            Callers callers) {
-        this.environment = environment;
+            Callers callers,
+            BooleanSupplier seemsAlone) {
+        this.seemsAlone = seemsAlone;
+
         this.loop = environment.loop();
         this.certificates = certificates;
         this.floor = floor;
-        this.fitness = fitness;
+
         this.nodes = nodes;
         this.callers = callers;
         polledNanos = loop.nanoTime() - POLL_GAP_NANOS;
@@ -77,24 +75,7 @@ public final class Refusals {
 
     /// Takes a call that [awaits a proof][Submission#awaitsProof].
     void prove(Submission submission) {
-        ask(isProven -> {
-            if (!submission.awaitsProof()) return;
-            submission.proofEnded(isProven);
-            callers.update(submission);
-        });
-    }
-
-    /// The same proof, for [FirstAnswers]: whether nobody had taken over when this was called.
-    public CompletableFuture<Boolean> isStillWriter(long deadlineNanos) {
-        if (!canBeProven()) return CompletableFuture.completedFuture(false);
-        var verdict = new CompletableFuture<Boolean>();
-        ask(verdict::complete);
-        loop.after(deadlineNanos - loop.nanoTime(), () -> verdict.complete(false));
-        return verdict;
-    }
-
-    private void ask(Consumer<Boolean> verdict) {
-        unproven.add(new Unproven(verdict, floor.lastPoll() + 1, loop.nanoTime() + PATIENCE_NANOS));
+        unproven.add(new Unproven(submission, floor.lastPoll() + 1, loop.nanoTime() + PATIENCE_NANOS));
         planPoll();
     }
 
@@ -103,20 +84,24 @@ public final class Refusals {
         if (epoch != report.epoch()) forgetReports();
         epoch = report.epoch();
         (report.opening().equals(opening) ? confirmed : denied).merge(from.name(), report.number(), Math::max);
-        long deniedPoll = lastAnsweredBy(isWordEnough() ? 1 : blocking(), denied);
-        long provenPoll = lastAnsweredBy(needed(), confirmed);
-        while (!unproven.isEmpty() && unproven.element().poll <= Math.max(deniedPoll, provenPoll))
-            end(unproven.element().poll > deniedPoll);
+        int needed = needed();
+        long deniedPoll = lastAnsweredBy(needed < quorum() ? 1 : blocking(), denied);
+        long confirmedPoll = lastAnsweredBy(needed, confirmed);
+        while (!unproven.isEmpty() && unproven.element().poll <= Math.max(deniedPoll, confirmedPoll)) {
+            if (unproven.element().poll > deniedPoll)
+                unproven.element().submission.refuse(needed == quorum());
+            endFirst();
+        }
     }
 
     void tick() {
-        while (!unproven.isEmpty() && unproven.element().untilNanos - loop.nanoTime() <= 0) end(false);
+        while (!unproven.isEmpty() && unproven.element().untilNanos - loop.nanoTime() <= 0) endFirst();
         if (!unproven.isEmpty()) planPoll();
     }
 
     void lifeEnded() {
         forgetReports();
-        while (!unproven.isEmpty()) end(false);
+        while (!unproven.isEmpty()) endFirst();
     }
 
     private void forgetReports() {
@@ -124,15 +109,12 @@ public final class Refusals {
         denied.clear();
     }
 
-    private boolean isWordEnough() {
-        return !fitness.hasQuorum()
-                && environment.settings().gateways() == 1
-                && !callers.untold().hasTwin()
-                && !environment.settings().spare();
+    private int needed() {
+        return seemsAlone.getAsBoolean() && nodes.membersInTouch() < quorum() ? blocking() : quorum();
     }
 
-    private int needed() {
-        return isWordEnough() ? blocking() : certificates.epochs().current().quorum();
+    private int quorum() {
+        return certificates.epochs().current().quorum();
     }
 
     /// So many members include one of every quorum.
@@ -150,8 +132,11 @@ public final class Refusals {
     }
 
     /// In order, so that a spare hears of an earlier copy before a later one is refused.
-    private void end(boolean isProven) {
-        unproven.remove().verdict.accept(isProven);
+    private void endFirst() {
+        Submission submission = unproven.remove().submission;
+        if (submission.future().isDone()) return;
+        submission.proofEnded();
+        callers.update(submission);
     }
 
     private void planPoll() {

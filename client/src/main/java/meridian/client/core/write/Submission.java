@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
 import meridian.client.Basis;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.chain.Limits;
@@ -45,11 +47,11 @@ public final class Submission implements Answers {
     private boolean awaitsLook;
 
     private @Nullable String openReason;
-    /// The positions that are turned away, and become `refused` if [Refusals] proves their ids unused.
+    /// The positions that are turned away, and become `refused` if [Refusals] says so.
     private @Nullable BitSet unproven;
 
+    private @Nullable BitSet unused;
     private boolean isGuest;
-    private boolean isProlonged;
     private boolean isForwarded;
     private boolean mayBeSigned;
 
@@ -129,12 +131,7 @@ public final class Submission implements Answers {
     /// When it is answered `pending` here. The writer ends one that was forwarded, so that an outcome which it calls
     /// new finds the caller still waiting.
     long expiryNanos() {
-        return (isForwarded || isProlonged) ? deadlineNanos + FORWARDING_NANOS : deadlineNanos;
-    }
-
-    /// An outcome of it is known, and waits for a round trip.
-    void prolong() {
-        isProlonged = true;
+        return isForwarded ? deadlineNanos + FORWARDING_NANOS : deadlineNanos;
     }
 
     boolean isForwarded() {
@@ -211,6 +208,28 @@ public final class Submission implements Answers {
         answer(position, status, reason);
     }
 
+    /// The id is another operation's, which has this outcome.
+    void conflict(int position, Answer other) {
+        answer(
+                position,
+                new Answer(
+                        Status.CONFLICT,
+                        Reasons.ID_REUSED,
+                        other.isApplied() ? other.height() : 0,
+                        other.isApplied() ? other.index() : 0,
+                        false,
+                        Basis.NONE));
+    }
+
+    /// Takes an answer that is not certified.
+    public void answer(int position, Answer answer) {
+        if (isAnswered(position)) return;
+        heights[position] = answer.height();
+        indexes[position] = answer.index();
+        answer(position, answer.status(), answer.reason());
+        if (answer.unused()) markUnused(position);
+    }
+
     /// The first answer for a position stands.
     public void answer(int position, Status status, String reason) {
         if (isAnswered(position)) return;
@@ -232,9 +251,20 @@ public final class Submission implements Answers {
         return unproven != null;
     }
 
-    void proofEnded(boolean isProven) {
-        if (unproven != null && isProven) unproven.stream().forEach(position -> statuses[position] = Status.REFUSED);
+    /// Makes the positions that await a proof `refused`.
+    void refuse(boolean areUnused) {
+        if (unproven == null) return;
+        unproven.stream().forEach(areUnused ? this::markUnused : position -> statuses[position] = Status.REFUSED);
+    }
+
+    void proofEnded() {
         unproven = null;
+    }
+
+    private void markUnused(int position) {
+        statuses[position] = Status.REFUSED;
+        if (unused == null) unused = new BitSet();
+        unused.set(position);
     }
 
     /// The spare that forwarded it has a final answer for this position.
@@ -282,6 +312,11 @@ public final class Submission implements Answers {
     @Override
     public boolean replayed(int position) {
         return replays[position];
+    }
+
+    @Override
+    public boolean unused(int position) {
+        return unused != null && unused.get(position);
     }
 
     @Override

@@ -81,7 +81,6 @@ public final class Tenure implements BankChain.Listener {
     private final Fitness fitness;
     private final Writes writes;
     private final BankChain chain;
-    private final Introduction introduction;
 
     /// What earlier lives signed. Their callers still wait, and it may still apply until a later opening has.
     private final Map<Hash, Parcel> retired = new HashMap<>();
@@ -90,9 +89,9 @@ public final class Tenure implements BankChain.Listener {
     private GatewayState state;
     private Outbox outbox;
     private @Nullable Hash opening;
-    private boolean hasOpened;
     private boolean insists;
     private boolean sawAnotherWriter;
+    private boolean knowsOfAnother;
 
     public Tenure(
             Environment environment,
@@ -117,7 +116,7 @@ public final class Tenure implements BankChain.Listener {
         this.fitness = fitness;
         writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
-        introduction = new Introduction(environment.settings(), writes.callers().untold());
+
         outbox = new Outbox(environment, inbox, nodes, signer);
         state = environment.settings().spare() ? SPARE : OPENING;
     }
@@ -170,22 +169,17 @@ public final class Tenure implements BankChain.Listener {
         return chain.isTrusted() && (certificates.height() > 0 || fitness.lacksQuorum());
     }
 
-    public boolean mayAnswerFromIndex() {
-        return trustsIndex()
-                && (state == WRITING || mayShowThrough(chain.marker().height()));
+    /// Another gateway of the bank has shown itself.
+    public void metAnother() {
+        knowsOfAnother = true;
     }
 
-    /// Whether outcomes up to this height need wait for no [Introduction]. A gateway that may not sign could wait for
-    /// ever.
-    public boolean mayShowThrough(long height) {
-        if (!introduction.isNeeded() || fitness.barTo(signer.key()) != null) return true;
-        return height <= chain.knownHeight() && introduction.isMadeTo(chain.knownOpening());
-    }
-
-    /// The writer of this opening has answered a letter.
-    public void heardFrom(Hash writersOpening) {
-        writes.callers().untold().twinned(1);
-        introduction.madeTo(writersOpening);
+    /// Whether it writes and has had no sign of another gateway, which proves nothing.
+    boolean seemsAlone() {
+        return state == WRITING
+                && !sawAnotherWriter
+                && !knowsOfAnother
+                && !environment.settings().spare();
     }
 
     /// Whether it has all that it needs to follow the chain's last writer.
@@ -193,25 +187,20 @@ public final class Tenure implements BankChain.Listener {
         return chain.isNearlyCurrent() && !chain.isIndexStalled();
     }
 
-    /// What this gateway knows of an id. The answer is null if that is nothing.
-    public Lookup find(long idHigh, long idLow, long asOf) {
-        return find(idHigh, idLow, asOf, mayAnswerFromIndex());
-    }
-
-    /// Whether it knows anything of an id, even if it may not show that yet.
     public boolean knows(UUID id) {
-        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0, trustsIndex());
+        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
         return found.answer() != null;
     }
 
-    private Lookup find(long idHigh, long idLow, long asOf, boolean mayUseIndex) {
+    /// What this gateway knows of an id. The answer is null if that is nothing.
+    public Lookup find(long idHigh, long idLow, long asOf) {
         long handle = outbox.ids().find(idHigh, idLow);
         if (handle != OpenIds.ABSENT) {
             Parcel parcel = outbox.ids().parcel(handle);
             int slot = outbox.ids().slot(handle);
             return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
         }
-        if (!mayUseIndex) return new Lookup(null, asOf);
+        if (!trustsIndex()) return new Lookup(null, asOf);
         try {
             var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
             if (entry != null)
@@ -342,8 +331,7 @@ public final class Tenure implements BankChain.Listener {
         floor.give(link.result().height());
         Parcel parcel = outbox.inFlight(link.batch().hash());
         if (parcel != null) {
-            // Its pushes were missed, and so a takeover may have been.
-            writes.callers().untold().forgetIfTwinned();
+
             parcel.certified(link, writes.callers());
             land(certificate);
             return;
@@ -355,15 +343,14 @@ public final class Tenure implements BankChain.Listener {
         boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
         // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
         boolean isRivals = isOpening && earlier == null;
-        if (opening != null && isRivals) introduction.sawRival();
+        if (opening != null && isRivals) metAnother();
         if (opening != null && isRivals && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
         else if (oursApplied || (opening != null && isOpening)) enter(OPENING, true);
     }
 
     @Override
     public void sawHead(ChainHead head) {
-        if (!hasOpened) introduction.sawLength(head.sequence());
-        if (state == WRITING && !chain.knownOpening().equals(opening)) introduction.sawRival();
+
         sawAnotherWriter |= state == WRITING && !head.opening().equals(opening);
     }
 
@@ -401,7 +388,7 @@ public final class Tenure implements BankChain.Listener {
 
     private void open() {
         listener.opens();
-        hasOpened = true;
+
         opening = outbox.open(chain.marker().head().opening());
     }
 
@@ -427,7 +414,7 @@ public final class Tenure implements BankChain.Listener {
         life.indexed(parcel);
         if (!parcel.batch().hash().equals(opening)) return;
         retired.clear();
-        introduction.madeTo(parcel.batch().hash());
+
         state = WRITING;
         listener.stateChanged();
         writes.readmitWaiting();

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
 ///
-/// A write that is turned away was never sent, and its new ids are `unknown`. Only the writer can add that they are
-/// unused: see [Refusals].
+/// A write that is turned away was never sent. Its new ids are `unknown` unless [Refusals] learns more.
 public final class Writes {
     /// Beyond those queued: room for a full window, for retries that wait on it, and for what piles up while the
     /// gateway's process is paused and while it then looks.
@@ -36,7 +35,7 @@ public final class Writes {
 
     private final Environment environment;
     private final Tenure tenure;
-    private final Nodes nodes;
+
     private final Fitness fitness;
     private final Consumer<Submission> forward;
     private final Callers callers;
@@ -53,14 +52,14 @@ public final class Writes {
             Floor floor,
             Fitness fitness,
             Consumer<Submission> forward) {
-        this.nodes = nodes;
+
         this.forward = forward;
         this.environment = environment;
         this.tenure = tenure;
         this.fitness = fitness;
-        var untold = new Untold(environment.store(), environment.settings().gateways());
-        callers = new Callers(environment.loop(), untold, this::whyUnanswered);
-        refusals = new Refusals(environment, certificates, floor, fitness, nodes, callers);
+
+        callers = new Callers(environment.loop(), this::whyUnanswered);
+        refusals = new Refusals(environment, certificates, floor, nodes, callers, tenure::seemsAlone);
     }
 
     public Refusals refusals() {
@@ -73,7 +72,7 @@ public final class Writes {
 
     /// Takes a caller's operations. They are signed at the next [Outbox#flush].
     public void submit(Submission submission) {
-        if (fitness.hasJustWoken()) callers.untold().forgetIfTwinned();
+
         if (tenure.isLive() && isAdmitting()) admit(submission);
         else if (tenure.isOpening()) replayIndexed(submission);
         int limit = environment.settings().maxQueuedOperations() + (isAdmitting() ? WAITING_BEYOND_QUEUE : 0);
@@ -86,15 +85,14 @@ public final class Writes {
     void lifeEnded() {
         turns = new Turns();
         held.clear();
-        callers.untold().forget();
-        callers.firstAnswers().lifeEnded();
+
         refusals.lifeEnded();
     }
 
     void tick() {
         turns.forgetDepartedCallers();
         refusals.tick();
-        if (!nodes.areInTouch() || fitness.hasJustWoken()) callers.untold().forgetIfTwinned();
+
         if (!isReleasePlanned) release();
     }
 
@@ -139,7 +137,7 @@ public final class Writes {
         if (bar == null || !tenure.isLive()) return;
         for (Submission submission : submissions) {
             turns.takeWaiting().forEach(early -> callers.leavePending(early, bar));
-            lookUp(submission, Denial.unknown(bar, canProveUnused()));
+            lookUp(submission, refusal(bar));
             submission.leaveRestPending(bar);
             callers.update(submission);
         }
@@ -148,16 +146,8 @@ public final class Writes {
     /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
     public void answerWithoutWriter(Submission submission) {
         lookUp(submission, Denial.unknown(Reasons.NO_QUORUM, false));
-        noteShown(submission);
-        callers.leavePending(submission, Reasons.NOT_THE_WRITER);
-    }
 
-    /// The writer has not seen these answers.
-    private void noteShown(Submission submission) {
-        for (int i = 0; i < submission.size(); i++) {
-            if (submission.isAnswered(i) && submission.status(i).isCertified())
-                callers.shown().add(submission.height(i), submission.index(i));
-        }
+        callers.leavePending(submission, Reasons.NOT_THE_WRITER);
     }
 
     /// Whether its index has hung for so long that this gateway cannot pay, and should let another take over.
@@ -167,10 +157,10 @@ public final class Writes {
 
     /// An opening can take long, and an id that the index has need not wait for it.
     private void replayIndexed(Submission submission) {
-        if (!tenure.mayAnswerFromIndex()) return;
+        if (!tenure.trustsIndex()) return;
         try {
-            Admission.replay(environment.store(), tenure.outbox(), callers, submission);
-            noteShown(submission);
+            Admission.replay(environment.store(), tenure.outbox(), submission);
+
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);
         }
@@ -233,12 +223,12 @@ public final class Writes {
     /// Says whether the index could be read.
     private boolean lookUp(Submission submission, @Nullable Denial denial) {
         Denial told = denial == null ? null : denialOf(submission, denial);
-        if (told != null && !tenure.mayAnswerFromIndex()) {
+        if (told != null && !tenure.trustsIndex()) {
             submission.answerRest(told.status(), told.reason());
             return true;
         }
         try {
-            Admission.admit(environment.store(), tenure.outbox(), callers, submission, told);
+            Admission.admit(environment.store(), tenure.outbox(), submission, told);
             if (submission.awaitsProof()) refusals.prove(submission);
             return true;
         } catch (DamagedIndexException e) {
@@ -254,16 +244,16 @@ public final class Writes {
         return new Denial(Status.PENDING, isElsewhere ? Reasons.NOT_THE_WRITER : denial.reason(), denial.isProvable());
     }
 
-    private boolean canProveUnused() {
-        return tenure.state() == WRITING && !tenure.mayBeSuperseded() && refusals.canBeProven();
+    private Denial refusal(String reason) {
+        return Denial.unknown(reason, tenure.state() == WRITING && !tenure.mayBeSuperseded() && refusals.canBeProven());
     }
 
     private @Nullable Denial denial() {
         // To sign is always safe, and is the quickest look: if another gateway has taken over, the batch is void.
         if (!isFull() && (fitness.hasQuorum() || fitness.hasJustWoken())) return null;
-        if (!fitness.hasQuorum()) return Denial.unknown(Reasons.NO_QUORUM, canProveUnused());
+        if (!fitness.hasQuorum()) return refusal(Reasons.NO_QUORUM);
         if (isDisabled()) return Denial.unknown(Reasons.CHAIN_STUCK, false);
-        return Denial.unknown(Reasons.OVERLOADED, canProveUnused());
+        return refusal(Reasons.OVERLOADED);
     }
 
     private boolean isFull() {

@@ -40,6 +40,7 @@ final class Answers {
 
     private final Plan plan;
 
+    private final Sent sent;
     private final Replay ledger;
     private final Findings findings;
     private final Heights ofAll = new Heights();
@@ -47,9 +48,10 @@ final class Answers {
     private final List<BitSet> toldAsNew;
     private final long[] byBasis = new long[Basis.values().length];
 
-    Answers(Plan plan, Replay ledger, Findings findings) {
+    Answers(Plan plan, Sent sent, Replay ledger, Findings findings) {
         this.plan = plan;
 
+        this.sent = sent;
         this.ledger = ledger;
         this.findings = findings;
         toldAsNew = Stream.generate(BitSet::new).limit(plan.accounts().banks()).toList();
@@ -77,12 +79,12 @@ final class Answers {
         long known = ofAll.before(write.sentMicros());
         for (Span span : write.answers()) {
             checkKind(write, span);
-            checkNewOnce(write, span);
+            checkNewOnce(write, span, known);
             checkBasis(write, span);
             for (int serial = span.first(); serial < span.end(); serial++) {
                 long place = ledger.placeOf(write.bank(), serial);
                 if (span.status().isCertified()) checkCertified(write.atMicros(), write.bank(), span, serial);
-                if (span.status() != Status.REFUSED) continue;
+                if (!sent.rulesOutEarlier(write, span)) continue;
                 findings.require(
                         REFUSED_STAYS_OUT,
                         place == Place.NONE || Place.height(place) > known,
@@ -100,7 +102,7 @@ final class Answers {
             case INVALID, UNUSED -> false;
             case CONFLICT -> write.call() == Call.ALTER;
             case APPLIED, DECLINED -> write.call() != Call.ALTER && (!isKnownTold || span.replayed());
-            case CANCELLED, PENDING, REFUSED, UNKNOWN, FAILED, TIMED_OUT -> true;
+            case CANCELLED, PENDING, REFUSED, NOT_SENT, UNKNOWN, FAILED, TIMED_OUT -> true;
         };
         findings.require(NOT_REPEATED, isRight, () -> describe(write, span));
     }
@@ -124,10 +126,13 @@ final class Answers {
                         byBasis[Basis.COMMIT.ordinal()]);
     }
 
-    private void checkNewOnce(Event.Write write, Span span) {
+    private void checkNewOnce(Event.Write write, Span span, long knownHeight) {
         if (!span.status().isCertified() || span.replayed()) return;
         BitSet told = toldAsNew.get(write.bank());
-        findings.require(NEW_ONCE, told.get(span.first(), span.end()).isEmpty(), () -> describe(write, span));
+        findings.require(
+                NEW_ONCE,
+                told.get(span.first(), span.end()).isEmpty() && span.height() > knownHeight,
+                () -> describe(write, span));
         told.set(span.first(), span.end());
     }
 
@@ -170,7 +175,7 @@ final class Answers {
             case APPLIED, DECLINED, CANCELLED -> answer.height() <= lookup.asOf();
             case UNUSED, PENDING -> place == Place.NONE || Place.height(place) > lookup.asOf();
             case FAILED, TIMED_OUT -> true;
-            case REFUSED, UNKNOWN, CONFLICT, INVALID -> false;
+            case REFUSED, NOT_SENT, UNKNOWN, CONFLICT, INVALID -> false;
         };
         findings.require(READS_TRUE, isTrue, () -> lookup + " although it is " + Place.describe(place));
     }

@@ -40,11 +40,12 @@ final class Sent {
             if (write.call() != Call.SEND && write.call() != Call.RETRY && !isSecond) continue;
             // `unknown` says nothing of earlier attempts, so it only adds that this one was not sent.
             boolean isFirst = write.call() == Call.SEND;
-            if (span.status() != Status.UNKNOWN || isFirst)
+            boolean isInDoubt = span.status().isTurnedAway() && !rulesOutEarlier(write, span);
+            if (!isInDoubt || isFirst)
                 refusedLast
                         .get(bank)
                         .set(span.first(), span.end(), span.status().isTurnedAway());
-            if (span.status() == Status.UNKNOWN && isFirst) overlapped.get(bank).set(span.first(), span.end());
+            if (isInDoubt && isFirst) overlapped.get(bank).set(span.first(), span.end());
             if (!span.status().isTurnedAway()) notRefused.get(bank).set(span.first(), span.end());
             if (span.status() == Status.TIMED_OUT || isSecond || hasTwoGateways(bank, write.atMicros())) {
                 overlapped.get(bank).set(span.first(), span.end());
@@ -72,6 +73,12 @@ final class Sent {
         var refused = (BitSet) refusedLast.get(bank).clone();
         refused.andNot(inDoubt);
         return refused;
+    }
+
+    /// Whether an answer shows that its ids are unused. Any refusal does at a bank's only gateway.
+    boolean rulesOutEarlier(Event.Write write, Span span) {
+        return span.status() == Status.REFUSED
+                || (span.status() == Status.NOT_SENT && !hasTwoGateways(write.bank(), write.atMicros()));
     }
 
     private boolean hasTwoGateways(int bank, long micros) {

@@ -45,7 +45,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         listings.check(findings);
         reports.check(findings);
 
-        var answers = new Answers(plan, ledger, findings);
+        var answers = new Answers(plan, sent, ledger, findings);
         folder.readEvents(event -> {
             answers.accept(event);
             service.accept(event);

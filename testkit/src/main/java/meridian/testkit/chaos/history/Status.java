@@ -8,6 +8,7 @@ public enum Status {
     DECLINED,
     CANCELLED,
     PENDING,
+    /// `refused` with `"unused": true`.
     REFUSED,
     UNKNOWN,
     CONFLICT,
@@ -17,7 +18,9 @@ public enum Status {
     /// The connection broke, or the answer was an error that leaves the outcome open.
     FAILED,
     /// No answer came in time, so the gateway may yet receive the call.
-    TIMED_OUT;
+    TIMED_OUT,
+    /// `refused` without that claim.
+    NOT_SENT;
 
     public static Status of(String text) {
         return valueOf(text.toUpperCase(Locale.ROOT));
@@ -29,6 +32,6 @@ public enum Status {
 
     /// Whether this attempt was never sent.
     public boolean isTurnedAway() {
-        return this == REFUSED || this == UNKNOWN;
+        return this == REFUSED || this == NOT_SENT || this == UNKNOWN;
     }
 }

@@ -191,10 +191,11 @@ record Teller(
     /// An outcome that is missing or names another id is recorded as invalid, which no call of ours deserves.
     private Span span(JsonNode outcome, int serial) {
         if (!text(outcome, "id").equals(plan.id(bank, serial).toString())) return Span.open(serial, 1, Status.INVALID);
+        Status status = Status.of(text(outcome, "status"));
         return new Span(
                 serial,
                 1,
-                Status.of(text(outcome, "status")),
+                status == Status.REFUSED && !outcome.path("unused").asBoolean(false) ? Status.NOT_SENT : status,
                 text(outcome, "reason"),
                 outcome.path("height").asLong(0),
                 outcome.path("index").asInt(0),

@@ -31,8 +31,7 @@ final class Duels {
     static void start(Stage stage, Dice dice, ImpatientCallers callers) {
         var duels = new Duels(stage, dice);
         for (SimBank bank : stage.consortium.banks()) {
-            if (bank.index() % 2 == 0) bank.addSpare();
-            else bank.addSpareWithNoNumberStated();
+            bank.addSpare();
             callers.start(bank, (double) dice.scale(2, 20));
         }
         stage.repeat(() -> dice.millis(50, 1500), duels::strike);
