@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import meridian.server.metrics.Build;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,6 +17,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /// Finds the subcommands on the class path and runs one. Exits with 0 on success, 1 on failure and 2 on wrong usage.
 @Command(
         name = "meridian",
+        versionProvider = Main.Version.class,
         description = "A Byzantine fault-tolerant payment ledger for a consortium of banks.",
         footer = "%nIn a checkout, 'test' runs the format check, lint and all tests, and 'package' makes the archive.")
 public final class Main {
@@ -28,6 +30,20 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Show this help.")
     boolean help;
+
+    @Option(
+            names = {"-V", "--version"},
+            versionHelp = true,
+            description = "Show the release, and the rules that it knows.")
+    boolean version;
+
+    /// What `--version` prints.
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {Build.THIS.describe()};
+        }
+    }
 
     private Main() {}
 

@@ -730,6 +730,8 @@ components:
         height: { type: integer, format: int64 }
         indexed_batches: { type: integer, format: int64 }
         chain_batches: { type: integer, format: int64 }
+        build: { type: string, description: The gateway's release., examples: [4.0.0] }
+        rules_known: { type: integer, description: The highest version of the ledger's rules that it knows. }
         backup: { $ref: "#/components/schemas/Backup" }
         unreachable: { type: object, additionalProperties: { type: string }, description: The reason for each node. }
     Backup:

@@ -49,6 +49,8 @@ public final class Metrics {
     public Metrics(Path data) {
         List.of(new JvmMemoryMetrics(), new ProcessorMetrics(), new FileDescriptorMetrics(), new UptimeMetrics())
                 .forEach(binder -> binder.bindTo(registry));
+        Tags build = Tags.of("build", Build.THIS.release(), "rules_known", Integer.toString(Build.THIS.rulesKnown()));
+        gauge("build.info", "Always 1. Its labels name the release, and the last rules that it knows", build, () -> 1);
         File folder = data.toFile();
         gauge("disk.free.bytes", "Space left for the data folder", Tags.empty(), folder::getUsableSpace);
         gauge("disk.size.bytes", "Size of the data folder's device", Tags.empty(), folder::getTotalSpace);
