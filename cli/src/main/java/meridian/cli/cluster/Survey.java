@@ -42,6 +42,15 @@ public final class Survey {
     private final JsonNode freshest;
 
     public Survey(Cluster cluster, ClusterHttp http) {
+        this(cluster, http, false);
+    }
+
+    /// For a decision, which must not take a busy process for one that is down.
+    public static Survey patient(Cluster cluster, ClusterHttp http) {
+        return new Survey(cluster, http, true);
+    }
+
+    private Survey(Cluster cluster, ClusterHttp http, boolean waitsForAll) {
         this.cluster = cluster;
         var asked = new LinkedHashMap<Entry, CompletableFuture<Optional<HttpResponse<byte[]>>>>();
         var health = new LinkedHashMap<Entry, CompletableFuture<Optional<HttpResponse<byte[]>>>>();
@@ -52,6 +61,7 @@ public final class Survey {
         awaitAnswers(
                 Stream.concat(asked.values().stream(), health.values().stream()).toList(),
                 hasTls ? FIRST_ANSWER_OVER_TLS : FIRST_ANSWER);
+        if (waitsForAll) asked.values().forEach(CompletableFuture::join);
         asked.forEach(
                 (process, answer) -> answer.getNow(Optional.empty()).ifPresent(response -> record(process, response)));
         health.forEach((gateway, answer) ->

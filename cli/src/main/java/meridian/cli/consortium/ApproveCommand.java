@@ -1,5 +1,8 @@
 package meridian.cli.consortium;
 
+import picocli.CommandLine.Option;
+import java.util.Map;
+import meridian.protocol.act.Change;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,11 +25,49 @@ public final class ApproveCommand implements Subcommand {
     @Parameters(paramLabel = "PROPOSAL")
     Path file = Path.of("");
 
+    @Option(
+            names = "--ready",
+            description = "For a switch of the rules: give your word that all your bank's processes know them, where this folder cannot ask.")
+    boolean vouches;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         OwnBank own = bank.open();
-        ProposalFile proposed = ProposalFile.read(file, own.domain());
         own.noteKeyThatWaits();
+        if (Motion.isIn(file)) approve(Motion.read(file, own.domain()), own);
+        else approve(ProposalFile.read(file, own.domain()), own);
+        return 0;
+    }
+
+    private void approve(Motion motion, OwnBank own) throws IOException, InterruptedException {
+        Change.SwitchRules rules = motion.rules();
+        if (rules != null) Review.check(rules, own.cluster());
+        motion.agents().forEach(entry -> Terminal.note("  " + entry.describe()));
+        Terminal.note(own.name() + " approves, until " + motion.expires() + ": " + motion.describe());
+        Motion signed = motion.approvedBy(own, rules == null ? Readiness.Statement.NONE : readinessOf(own, rules.version()));
+        SharedFile.add(file, real -> {
+            Motion now = Motion.read(real, own.domain());
+            if (!now.isCopyOf(motion)) throw replaced();
+            return now.pooledWith(signed).toJson();
+        });
+    }
+
+    private Readiness.Statement readinessOf(OwnBank own, int version) throws IOException {
+        var statement = Readiness.of(own.cluster(), version, Map.of()).statementOf(own.name(), vouches);
+        if (!statement.those(false).isEmpty()) {
+            Terminal.note("Down, or not ready for version " + version + ": " + String.join(", ", statement.those(false))
+                    + ". The file says so: approve again once they run a build that knows it");
+        } else if (own.isOffline() && !vouches) {
+            Terminal.note("No process of " + own.name() + " counts as ready for it. If all are, approve again with --ready");
+        }
+        return statement;
+    }
+
+    private CommandFailure replaced() {
+        return new CommandFailure(file + " has just been replaced by another proposal, which is not approved");
+    }
+
+    private void approve(ProposalFile proposed, OwnBank own) throws IOException, InterruptedException {
         Review.requirePresentForm(proposed.proposal());
         Review.check(proposed.proposal().change(), own.cluster());
         Terminal.note(own.name() + " approves, until "
@@ -36,9 +77,8 @@ public final class ApproveCommand implements Subcommand {
         SharedFile.add(file, real -> {
             ProposalFile now = ProposalFile.read(real, own.domain());
             if (!now.proposal().equals(proposed.proposal()))
-                throw new CommandFailure(file + " has just been replaced by another proposal, which is not approved");
+throw replaced();
             return now.with(approval).toJson();
         });
-        return 0;
     }
 }

@@ -1,5 +1,6 @@
 package meridian.cli.consortium;
 
+import meridian.protocol.crypto.Signature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,6 +92,11 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain, Path f
 
     public Approval approve(Signable subject) {
         return Approval.of(subject, name, KeyFile.read(keyFile(Change.KeyKind.GOVERNANCE)), domain);
+    }
+
+    List<Signature> approveEach(List<Proposal> proposals) {
+        Signer key = KeyFile.read(governanceKey);
+        return proposals.stream().map(proposal -> Approval.of(proposal, name, key, domain).signature()).toList();
     }
 
     /// Under the key that this roster names, if that is one which the bank has since replaced and still keeps.

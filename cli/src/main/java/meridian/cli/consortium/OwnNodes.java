@@ -40,13 +40,20 @@ public final class OwnNodes implements AutoCloseable {
     /// More than can be down while the ledger runs, where the folder is a whole sandbox.
     private static final int MAX_ASKED = 14;
 
-    private record Reading(Entry node, long height, MembershipState state) {}
+    record Reading(Entry node, long height, MembershipState state) {}
 
     private final Cluster cluster;
+    private final List<Entry> asked;
     private final SigningDomain domain;
     private final ClusterHttp http;
 
     public OwnNodes(Cluster cluster) throws IOException {
+        this(cluster, cluster.nodes());
+    }
+
+    /// Only some of the folder's nodes.
+    OwnNodes(Cluster cluster, List<Entry> asked) throws IOException {
+        this.asked = asked;
         this.cluster = cluster;
         this.domain = cluster.genesis().domain(Ed25519.SCHEME);
         this.http = new ClusterHttp(cluster);
@@ -101,6 +108,25 @@ public final class OwnNodes implements AutoCloseable {
         var _ = await(Duration.ofNanos(Long.MAX_VALUE), condition, node -> offerAgain(node, act));
     }
 
+    /// Offers an act once, if it has not taken effect and the node does not refuse it yet.
+    void offerIfTaken(Act.Governance act, Reading now) throws InterruptedException {
+        try {
+            if (!isEnacted(act, now.state())) offer(now.node(), act);
+        } catch (CommandFailure _) {
+            // The caller ends with #enact, which names a refusal that lasts.
+        }
+    }
+
+    /// The height that the ledger will have after this time, at the pace of the next two seconds.
+    long heightIn(Duration delay) throws InterruptedException {
+        long before = newest().height();
+        long startNanos = System.nanoTime();
+        Thread.sleep(TIMEOUT);
+        long after = newest().height();
+        if (after <= before) throw noProgress();
+        return after + (long) Math.ceil((double) (after - before) * delay.toNanos() / (System.nanoTime() - startNanos));
+    }
+
     /// Whether any node executes a block within two seconds, in which even an idle ledger makes several.
     public boolean seeProgress() throws InterruptedException {
         Optional<Reading> before = tryNewest();
@@ -124,7 +150,11 @@ public final class OwnNodes implements AutoCloseable {
         try (var nodes = new OwnNodes(cluster)) {
             if (nodes.awaitProgress()) return;
         }
-        throw new CommandFailure("no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
+        throw noProgress();
+    }
+
+    private static CommandFailure noProgress() {
+        return new CommandFailure("no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
     }
 
     /// Like [#stateOf], but a node that runs has time to answer.
@@ -149,7 +179,7 @@ public final class OwnNodes implements AutoCloseable {
 
     /// Whether any is up to date and sees progress.
     boolean areCurrent() {
-        return cluster.nodes().stream()
+        return asked.stream()
                 .limit(MAX_ASKED)
                 .map(node -> http.probe(node, "/health", TIMEOUT))
                 .toList()
@@ -242,7 +272,7 @@ public final class OwnNodes implements AutoCloseable {
                 .findFirst();
     }
 
-    private Reading newest() {
+    Reading newest() {
         return tryNewest().orElseThrow(() -> noneServes(cluster));
     }
 
@@ -256,8 +286,8 @@ public final class OwnNodes implements AutoCloseable {
         }
     }
 
-    private Optional<Reading> tryNewest() {
-        var answers = cluster.nodes().stream()
+    Optional<Reading> tryNewest() {
+        var answers = asked.stream()
                 .limit(MAX_ASKED)
                 .map(node -> http.probe(node, "/v1/membership", TIMEOUT)
                         .thenApply(answer -> answer.flatMap(body -> reading(node, body))))

@@ -1,5 +1,12 @@
 package meridian.cli.consortium;
 
+import static java.util.Objects.requireNonNullElse;
+import java.nio.file.Files;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import meridian.cli.cluster.Cluster;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.genesis.NewForms;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,22 +40,22 @@ import picocli.CommandLine.Parameters;
 @Command(name = "propose", description = "Write a proposal for the banks to approve.")
 public final class ProposeCommand extends CommandGroup {
     @Command(description = "Admit a new bank.")
-    void admit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException {
+    void admit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException, InterruptedException {
         draft.write(Change.AdmitBank::new, description);
     }
 
     @Command(description = "Readmit a convicted bank, or one that lost its keys, with all keys and nodes new.")
-    void readmit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException {
+    void readmit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException, InterruptedException {
         draft.write(Change.ReadmitBank::new, description);
     }
 
     @Command(description = "Stop a bank from paying, approving and holding a seat.")
-    void suspend(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException {
+    void suspend(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException, InterruptedException {
         draft.write(new Change.SuspendBank(bank, true));
     }
 
     @Command(description = "End a bank's suspension, or restore its allowance of epochs.")
-    void reinstate(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException {
+    void reinstate(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException, InterruptedException {
         draft.write(new Change.SuspendBank(bank, false));
     }
 
@@ -67,14 +74,14 @@ public final class ProposeCommand extends CommandGroup {
                             paramLabel = "NAME=HOST:PORT[@SITE]",
                             description = "The name begins with standby- or watcher-.")
                     String node)
-            throws IOException {
+            throws IOException, InterruptedException {
         OwnBank own = OwnBank.in(draft.dir.open(), bank);
         draft.requireNewFile();
         draft.write(new Change.AddNode(own.name(), BankFolder.addNode(own.cluster(), own.name(), node)));
     }
 
     @Command(name = "remove-node", description = "Remove a standby or watcher.")
-    void removeNode(@Mixin Draft draft, @Parameters(paramLabel = "NODE") String node) throws IOException {
+    void removeNode(@Mixin Draft draft, @Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
         draft.write(new Change.RemoveNode(node));
     }
 
@@ -83,7 +90,7 @@ public final class ProposeCommand extends CommandGroup {
             @Mixin Draft draft,
             @Parameters(paramLabel = "BANK") String bank,
             @Parameters(paramLabel = "PUBLIC_KEY") String key)
-            throws IOException {
+            throws IOException, InterruptedException {
         Names.checkBank(bank);
         draft.write(new Change.RevokeKey(bank, PublicKey.fromHex(key)));
     }
@@ -93,7 +100,7 @@ public final class ProposeCommand extends CommandGroup {
             @Mixin Draft draft,
             @Parameters(paramLabel = "NODE") String node,
             @Parameters(paramLabel = "SITE[/MACHINE]") String location)
-            throws IOException {
+            throws IOException, InterruptedException {
         draft.write(new Change.LocateNode(node, Location.parse(location)));
     }
 
@@ -102,17 +109,65 @@ public final class ProposeCommand extends CommandGroup {
             @Mixin Draft draft,
             @Parameters(paramLabel = "PARAMETER") String name,
             @Parameters(paramLabel = "VALUE") long value)
-            throws IOException {
+            throws IOException, InterruptedException {
         draft.write(new Change.SetParameter(Parameter.named(name), value));
     }
 
-    @Command(description = "Switch the execution rules at a height. A node that does not know the version stops there.")
+    @Command(description = "Switch to a version of the rules, or call a switch off by naming the present one. A node that does not know the version stops at the switch.")
     void rules(
             @Mixin Draft draft,
+            @Option(names = "--in", paramLabel = "DELAY", description = "How long after 'enact', such as 30s, 10m or 2h (default: 10s).")
+            @Nullable String in,
             @Parameters(paramLabel = "VERSION") int version,
-            @Parameters(paramLabel = "HEIGHT") long height)
-            throws IOException {
-        draft.write(new Change.SwitchRules(version, height));
+            @Parameters(paramLabel = "HEIGHT", arity = "0..1", description = "An exact height, in place of the delay.")
+            @Nullable Long height)
+            throws IOException, InterruptedException {
+        if (height != null && in != null) throw new CommandFailure("give a height or --in, not both");
+        Cluster cluster = draft.dir.open();
+        Duration delay = height != null ? null : Ladder.parseDelay(requireNonNullElse(in, "10s"));
+        var changes = height != null
+                ? List.of(new Change.SwitchRules(version, height))
+                : Ladder.rungs(version, OwnNodes.rosterOf(cluster).height(), draft.life());
+        if (height != null && !Review.needsMotion(changes.getFirst())) {
+            draft.write(changes.getFirst());
+            return;
+        }
+        Review.check(changes.getFirst(), cluster);
+        var motions = new ArrayList<>(List.of(draft.motion(changes, delay)));
+        if (draft.enacts && NewForms.holdUnder(version)) motions.addAll(agentsIn(Registration.directoryOf(cluster), null, draft));
+        draft.write(motions);
+    }
+
+    @Command(description = "Enter a directory's bic and member rows in the ledger's register, which says which bank pays for each debtor's agent.")
+    void agents(
+            @Mixin Draft draft,
+            @Option(names = "--from", paramLabel = "DATE", description = "The first settlement date of agents that move or leave. The ledger wants two days' notice (default: two days after the proposal expires).")
+            @Nullable LocalDate from,
+            @Parameters(paramLabel = "FILE", arity = "0..1", description = "Default: directory.csv in D.") @Nullable Path file)
+            throws IOException, InterruptedException {
+        Path directory = file != null ? file : Registration.directoryOf(draft.dir.open());
+        if (!Files.isRegularFile(directory)) throw new CommandFailure("there is no file " + directory);
+        List<Motion> motions = agentsIn(directory, from, draft);
+        if (motions.isEmpty()) Terminal.note("The register already has every agent of " + directory + ", so there is nothing to propose");
+        else draft.write(motions);
+    }
+
+    /// None if the register has them all.
+    private static List<Motion> agentsIn(Path directory, @Nullable LocalDate from, Draft draft) throws IOException {
+        Cluster cluster = draft.dir.open();
+        LocalDate soonest = AgentRegister.firstDayWithNotice(Expiry.after(Duration.ZERO, Proposal.MAX_LIFE, cluster));
+        if (from != null && from.isBefore(soonest)) throw new CommandFailure("--from cannot be before " + soonest);
+        long expiresMillis = draft.expiresMillis();
+        LocalDate moveDay = requireNonNullElse(from, AgentRegister.firstDayWithNotice(expiresMillis));
+        var parts = Registration.partsFor(directory, OwnNodes.stateOf(cluster), moveDay);
+        if (parts.isEmpty()) return List.of();
+        Motion motion = Motion.of(cluster.genesis().hash(), parts, null, expiresMillis);
+        long moving = motion.agents().stream().filter(entry -> entry.firstDay().equals(moveDay)).count();
+        if (moving > 0) {
+            Terminal.note(moving + " of the agents already have a bank, and change for settlement dates from " + moveDay
+                    + ". That must be enacted by " + moveDay.minusDays(AgentRegister.NOTICE_DAYS) + ", in UTC");
+        }
+        return List.of(motion);
     }
 
     /// The options that every proposal takes.
@@ -129,30 +184,56 @@ public final class ProposeCommand extends CommandGroup {
                 description = "How long it stays open, at most 29 (default: ${DEFAULT-VALUE}).")
         int days = 7;
 
-        void requireNewFile() {
+        @Option(names = "--enact", description = "In a sandbox: approve it with every bank's key and enact it, with no file.")
+        boolean enacts;
+
+        Duration life() {
             if (days < 1 || days >= Proposal.MAX_LIFE.toDays()) throw new CommandFailure("--days is from 1 to 29");
-            ProposalFile.requireNew(out);
+            return enacts ? Registration.BRIEF_LIFE : Duration.ofDays(days);
         }
 
-        void write(Function<BankDescription, Change> change, Path description) throws IOException {
+        long expiresMillis() throws IOException {
+            return Expiry.after(life(), Proposal.MAX_LIFE, dir.open());
+        }
+
+        void requireNewFile() throws IOException {
+            var _ = life();
+            if (enacts) Sandboxed.enoughBanks(dir.open());
+            else ProposalFile.requireNew(out);
+        }
+
+        Motion motion(List<? extends Change> changes, @Nullable Duration delay) throws IOException {
+            return Motion.of(dir.open().genesis().hash(), changes, delay, expiresMillis());
+        }
+
+        /// @param motions only one, unless they are to be enacted
+        void write(List<Motion> motions) throws IOException, InterruptedException {
+            requireNewFile();
+            motions.forEach(motion -> Terminal.note("Proposing to " + motion.describe()));
+            if (enacts) Sandboxed.enact(dir.open(), motions);
+            else PublicFiles.publish(out, motions.getFirst().toJson());
+        }
+
+        void write(Function<BankDescription, Change> change, Path description) throws IOException, InterruptedException {
             SignedDescription signed = PublicFiles.read(description, SignedDescription::fromJson);
             write(change.apply(signed.verified(Ed25519.SCHEME)), signed.signature());
         }
 
-        void write(Change change) throws IOException {
+        void write(Change change) throws IOException, InterruptedException {
             write(change, null);
         }
 
-        private void write(Change change, @Nullable Signature descriptionSignature) throws IOException {
+        private void write(Change change, @Nullable Signature descriptionSignature) throws IOException, InterruptedException {
             requireNewFile();
             Review.check(change, dir.open());
             var file = new ProposalFile(
                     dir.open().genesis().hash(),
-                    ProposalFile.propose(change, Expiry.after(Duration.ofDays(days), Proposal.MAX_LIFE, dir.open())),
+                    ProposalFile.propose(change, expiresMillis()),
                     descriptionSignature,
                     List.of());
             Terminal.note("Proposing to " + change.describe());
-            PublicFiles.publish(out, file.toJson());
+            if (enacts) Sandboxed.enact(dir.open(), file.proposal());
+            else PublicFiles.publish(out, file.toJson());
         }
     }
 }

@@ -1,5 +1,6 @@
 package meridian.cli.consortium;
 
+import meridian.protocol.genesis.NewForms;
 import java.io.IOException;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
@@ -19,16 +20,30 @@ final class Review {
         if (change instanceof Change.OfDescription described)
             requireOwnNames(described.bank(), OwnNodes.bestKnownRoster(cluster));
         if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
-        if (change instanceof Change.SwitchRules(int version, long height) && version > Genesis.LATEST_RULES) {
-            Terminal.note("This build does not know version " + version + " of the rules. Its nodes stop at height "
-                    + height + ", and no restart ceremony can pass that");
+        if (change instanceof Change.SwitchRules rules && rules.version() > Genesis.LATEST_RULES) {
+            Terminal.note("This build does not know version " + rules.version() + " of the rules. Its nodes stop at the"
+                    + " switch, and no restart ceremony can pass that");
         }
     }
 
     /// A lying leader could enact an admission in the form of an earlier release without the check of its names.
     static void requirePresentForm(Proposal proposal) {
-        if (proposal.change() instanceof Change.OfDescription && !proposal.needsOwnNames())
-            throw new CommandFailure("an earlier release made this proposal, so propose it again with this one");
+        if (proposal.change() instanceof Change.OfDescription && !proposal.needsOwnNames()) throw madeEarlier();
+        requireNoMotion(proposal.change());
+    }
+
+    /// The file of an earlier release cannot say who is ready for a switch, or list all the agents that it enters.
+    static void requireNoMotion(Change change) {
+        if (needsMotion(change)) throw madeEarlier();
+    }
+
+    static boolean needsMotion(Change change) {
+        return change instanceof Change.RegisterAgents
+                || (change instanceof Change.SwitchRules rules && NewForms.holdUnder(rules.version()));
+    }
+
+    private static CommandFailure madeEarlier() {
+        return new CommandFailure("an earlier release made this proposal, so propose it again with this one");
     }
 
     /// The ledger would refuse it too, but only after the banks have approved it.

@@ -1,5 +1,10 @@
 package meridian.cli.consortium;
 
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRecords;
+import meridian.cli.CommandFailure;
+import meridian.protocol.genesis.NewForms;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +28,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @AutoService(Subcommand.class)
-@Command(name = "roster", description = "List the ledger's banks, nodes or parameters as they are now, as CSV.")
+@Command(name = "roster", description = "List the ledger's banks, nodes, agents or parameters as they are now, as CSV.")
 public final class RosterCommand extends CommandGroup {
     @Command(description = "Each bank's standing and public keys.")
     void banks(@Mixin ClusterOption dir) throws IOException {
@@ -66,6 +71,21 @@ public final class RosterCommand extends CommandGroup {
                     node.location(),
                     node.identityKey(),
                     node.votingKey());
+        }
+    }
+
+    @Command(description = "The register of agents: which bank pays for each BIC and member id, from which settlement date.")
+    void agents(@Mixin ClusterOption dir) throws IOException {
+        AgentRecords agents = OwnNodes.stateOf(dir.open()).agents();
+        if (agents == null) {
+            throw new CommandFailure("the register of agents begins with version " + NewForms.RULES
+                    + " of the rules; see 'meridian propose rules'");
+        }
+        var csv = new CsvOutput(Terminal.out(), "type", "identifier", "clearing_system", "bank", "from");
+        for (AgentEntry entry : agents.register().entries()) {
+            AgentKey key = entry.key();
+            boolean isDated = !entry.firstDay().equals(AgentEntry.EARLIEST);
+            csv.row(Json.nameOf(key.kind()), key.id(), key.system(), entry.bank(), isDated ? entry.firstDay() : null);
         }
     }
 

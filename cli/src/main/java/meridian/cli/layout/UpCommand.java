@@ -1,5 +1,6 @@
 package meridian.cli.layout;
 
+import meridian.cli.consortium.Registration;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +44,7 @@ public final class UpCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         Cluster cluster = Cluster.existsIn(dir.dir()) ? reopen() : create();
         new Startup(cluster).bringUp(cluster.localProcesses(), waiting -> passOverUnlisted(cluster, waiting));
+        Registration.keepUpInSandbox(cluster);
         Terminal.out()
                 .printf(
                         "%s and the gateways of %s are serving; see %s%n",
