@@ -138,6 +138,9 @@ class TransferCsvTest {
         amount,#note,deadline_ms       | 5.00,Invoices 12,13                  | always
         amount,#note,deadline_ms,#a    | 5.00,May,2027,1799340000000          | always
         amount,#a,#b,deadline_ms       | 5.00,Rent,"Smith, J",13              | always
+        '#note,amount,deadline_ms'     | Paid 12.50,13.75,7550                | always
+        '#note,amount,linked,deadline_ms' | Paid 12.50,13.75,0,7550           | always
+        '#note,amount,deadline_ms'     | "Paid 12.50",13.75,7550              | never
         amount,#note,reference         | 5.00,Lunch, cafe                     | always
         amount,#note,linked            | 5.00,Flat 12, 1                      | always
         amount,#note,currency          | 5.00,Acme, Ltd                       | always

@@ -74,14 +74,16 @@ final class ShiftedCells {
         // The shape of a directory's cell does not show whether it could stand in another column.
         if (columns.rowWithNoAccount() != null) return;
         seeNeeded(row, cells);
-        for (int column = lastNeeded + 2; column < Math.min(width, cells.size()); column++) seeTerm(row, cells, column);
+        for (int column = lastNeeded + 1; column < Math.min(width, cells.size()); column++) seeTerm(row, cells, column);
     }
 
     /// Behind the last needed column a shift moves nothing that would show it, so the cell must speak for itself.
     private void seeTerm(CsvInput.Row row, CSVRecord cells, int column) {
         String name = names.get(column);
         Pattern clear = CLEAR_TERMS.get(name);
-        if (clear == null || !columns.has(name) || !followsOpenNote(cells, column)) return;
+        if (clear == null || !columns.has(name)) return;
+        // No deadline is short, so it is in doubt behind any text, however far back.
+        if (!(name.equals(DEADLINE) ? followsOpenText(cells, column) : followsOpenNote(cells, column))) return;
         String cell = Cells.trim(cells.get(column));
         if (cell.isEmpty() || clear.matcher(cell).matches()) return;
         suspect(
@@ -93,6 +95,10 @@ final class ShiftedCells {
                                 name.equals(DEADLINE)
                                         ? "write a time in milliseconds since 1970, or " + ADVICE
                                         : ADVICE)));
+    }
+
+    private boolean followsOpenText(CSVRecord cells, int column) {
+        return IntStream.range(0, column).anyMatch(text -> !columns.has(names.get(text)) && mayGoOn(cells, text));
     }
 
     private boolean followsOpenNote(CSVRecord cells, int column) {

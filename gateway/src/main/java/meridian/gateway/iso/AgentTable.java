@@ -1,14 +1,19 @@
 package meridian.gateway.iso;
 
+import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.gateway.iso.Agent.Member;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRegister;
 import org.jspecify.annotations.Nullable;
 
-/// Which bank each BIC and member id stands for, by a roster and a list of rows. A bank is given by its index, and is
+/// Which bank each BIC and member id stands for, by the register, a roster and the rows. A bank is given by its index,
+/// and is
 /// negative if there is none. It never changes.
 final class AgentTable {
     static final int NONE = -1;
@@ -25,18 +30,27 @@ final class AgentTable {
     private final Map<Integer, Set<String>> bicsOfBanks = new HashMap<>();
     private final Map<Integer, Set<String>> idsOfBanks = new HashMap<>();
 
-    /// @param rows of two for one identifier the later counts
-    AgentTable(List<Known> banks, List<DirectoryRows.Agent> rows) {
-        for (int index = 0; index < banks.size(); index++) {
-            Known bank = banks.get(index);
-            indexes.put(bank.name, index);
-            if (bank.bic != null) addBic(Identifiers.fullBic(bank.bic), index);
+    AgentTable(List<Known> banks, List<DirectoryRows.Agent> rows, AgentRegister register, LocalDate day) {
+        for (int index = 0; index < banks.size(); index++) indexes.put(banks.get(index).name, index);
+        var registered = new HashSet<AgentKey>();
+        for (AgentEntry entry : register.entries()) {
+            if (!entry.firstDay().isAfter(day)) registered.add(entry.key());
         }
-        for (DirectoryRows.Agent row : DirectoryRows.inForce(rows)) {
-            int bank = bankNamed(row.bank());
-            if (row.isBic()) addBic(row.identifier(), bank);
-            else addMember(new Member(row.system(), row.identifier()), bank);
+        for (AgentKey key : registered) add(key, register.bankOn(key, day));
+        for (Known bank : banks) {
+            if (bank.bic == null) continue;
+            AgentKey key = AgentKey.bic(Identifiers.fullBic(bank.bic));
+            if (!registered.contains(key)) add(key, bank.name);
         }
+        for (DirectoryRows.Agent row : rows) {
+            if (!row.bank().isEmpty() && !registered.contains(row.key())) add(row.key(), row.bank());
+        }
+    }
+
+    private void add(AgentKey key, @Nullable String name) {
+        int bank = name == null ? NONE : bankNamed(name);
+        if (key.kind() == AgentKey.Kind.BIC) addBic(key.id(), bank);
+        else addMember(new Member(key.system(), key.id()), bank);
     }
 
     /// A BIC that two banks claim names neither.
@@ -49,7 +63,7 @@ final class AgentTable {
     private void addMember(Member member, int bank) {
         boolean isAnothersName = indexes.getOrDefault(member.id(), bank) != bank;
         members.computeIfAbsent(member.id(), _ -> new HashMap<>()).put(member.system(), isAnothersName ? NONE : bank);
-        if (!indexes.containsKey(member.id()))
+        if (!isName(member))
             idsOfBanks.computeIfAbsent(bank, _ -> new HashSet<>()).add(member.id());
     }
 

@@ -20,6 +20,7 @@ public final class Camt053 implements Statement.Visitor {
     private static final String[] BOOKING_DATE = {"BookgDt", "Dt"};
     private static final String[] STATUS = {"Sts", "Cd"};
     private static final String[] CODE = {"BkTxCd", "Prtry", "Cd"};
+    private static final String ID_TYPE = "LedgerId";
     private static final int MAX_ACCOUNT_LENGTH = 34;
 
     private final XmlOutput xml;
@@ -70,7 +71,12 @@ public final class Camt053 implements Statement.Visitor {
         xml.nested(BOOKING_DATE, date).text("AcctSvcrRef", Ids.position(entry.height(), entry.index()));
         xml.nested(CODE, entry.event().name()).open("NtryDtls").open("TxDtls").open("Refs");
         String uetr = Ids.uetr(entry.id());
-        if (uetr.isEmpty()) xml.text("TxId", Ids.compact(entry.id()));
+        // TxId would be taken for the sender's own, which the ledger never sees.
+        if (uetr.isEmpty())
+            xml.open("Prtry")
+                    .text("Tp", ID_TYPE)
+                    .text("Ref", Ids.compact(entry.id()))
+                    .close();
         else xml.text("UETR", uetr);
         xml.close();
         if (entry.event() != FeedEntry.Event.ISSUE && entry.event() != FeedEntry.Event.REDEEM) {

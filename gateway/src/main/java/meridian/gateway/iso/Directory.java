@@ -4,14 +4,19 @@ import static meridian.gateway.iso.Identifiers.compact;
 
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import meridian.gateway.iso.AgentTable.Known;
 import meridian.gateway.iso.Inheritance.Listing;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
@@ -32,15 +37,28 @@ public final class Directory {
     private final List<Known> banks;
     private final AgentTable agents;
 
+    /// The last result of [#withRegister], since every request asks for the same.
+    private volatile @Nullable Registered registered;
+
+    private record Registered(AgentRegister register, LocalDate day, Directory directory) {}
+
     Directory(DirectoryRows rows, DirectoryRows changes, Roster roster) {
         this(rows, changes, banksIn(roster));
     }
 
     private Directory(DirectoryRows rows, DirectoryRows changes, List<Known> banks) {
+        this(
+                rows,
+                changes,
+                banks,
+                new AgentTable(banks, agentRows(rows, changes), AgentRegister.EMPTY, AgentEntry.EARLIEST));
+    }
+
+    private Directory(DirectoryRows rows, DirectoryRows changes, List<Known> banks, AgentTable agents) {
         this.rows = rows;
         this.changes = changes;
         this.banks = banks;
-        agents = new AgentTable(banks, agentRows());
+        this.agents = agents;
     }
 
     private static List<Known> banksIn(Roster roster) {
@@ -103,10 +121,27 @@ public final class Directory {
         return listings;
     }
 
-    /// The `bic` and `member` rows that count.
+    /// The last `bic` or `member` row of each identifier, also if that removes it.
     List<DirectoryRows.Agent> agentRows() {
-        return DirectoryRows.inForce(
-                Stream.concat(rows.agents().stream(), changes.agents().stream()).toList());
+        return agentRows(rows, changes);
+    }
+
+    private static List<DirectoryRows.Agent> agentRows(DirectoryRows rows, DirectoryRows changes) {
+        var last = new LinkedHashMap<AgentKey, DirectoryRows.Agent>();
+        for (DirectoryRows layer : List.of(rows, changes)) layer.agents().forEach(row -> last.put(row.key(), row));
+        return List.copyOf(last.values());
+    }
+
+    /// The same with the register's word on that day in place of any row's or the roster's. Where it has none, those
+    /// still count.
+    public Directory withRegister(AgentRegister register, LocalDate day) {
+        Registered known = registered;
+        if (known == null || !known.day.equals(day) || !known.register.equals(register)) {
+            var table = new AgentTable(banks, agentRows(), register, day);
+            known = new Registered(register, day, new Directory(rows, changes, banks, table));
+            registered = known;
+        }
+        return known.directory;
     }
 
     AgentTable agents() {

@@ -16,6 +16,7 @@ import meridian.gateway.csv.CsvInput;
 import meridian.gateway.iso.DirectoryRows.Agent;
 import meridian.gateway.iso.DirectoryRows.Named;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.agent.AgentKey;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
 
@@ -38,7 +39,7 @@ final class DirectoryReader {
 
     private final List<Named> banks = new ArrayList<>();
     private final Map<String, Integer> bankPositions = new HashMap<>();
-    private final Map<List<Object>, Agent> agents = new LinkedHashMap<>();
+    private final Map<AgentKey, Agent> agents = new LinkedHashMap<>();
     private final List<Agent> overridden = new ArrayList<>();
     private long accountCount;
     private int forms;

@@ -1,9 +1,9 @@
 package meridian.gateway.iso;
 
 import java.lang.foreign.MemorySegment;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import meridian.protocol.agent.AgentKey;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
@@ -46,9 +46,8 @@ record DirectoryRows(
     /// @param system a member id's clearing system, or empty
     /// @param bank empty if the row removes the identifier
     record Agent(boolean isBic, String system, String identifier, String bank, long row) {
-        /// Equal for the rows of one identifier.
-        List<Object> key() {
-            return List.of(isBic, system, identifier);
+        AgentKey key() {
+            return isBic ? AgentKey.bic(identifier) : AgentKey.member(system, identifier);
         }
 
         private static void write(Writer out, Agent agent) {
@@ -60,13 +59,6 @@ record DirectoryRows(
             return new Agent(
                     in.bool(), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.u64());
         }
-    }
-
-    /// The last row of each identifier, unless that removes it.
-    static List<Agent> inForce(List<Agent> rows) {
-        var last = new LinkedHashMap<List<Object>, Agent>();
-        for (Agent row : rows) last.put(row.key(), row);
-        return last.values().stream().filter(row -> !row.bank.isEmpty()).toList();
     }
 
     static int anyIn(int qualifier) {

@@ -8,10 +8,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Bank;
@@ -189,6 +196,42 @@ class RouterTest {
         Route route = route("", Shorthand.party("Cdtr", agent, account));
 
         assertEquals(expected, router.compare(route.creditor(), route.payeeAgent(), new AccountId(bank, number)));
+    }
+
+    @Test
+    void theRegisterComesBeforeARowFromItsEntrysFirstDay() throws IOException {
+        list("bic,MOVEGB22,$0\nbic,GONEGB22,$0\nbic,ROWSGB22,$0\n");
+        LocalDate day = LocalDate.of(2027, 3, 1);
+        String second = roster.bank(1).name();
+        AgentRegister register = AgentRegister.founding(roster)
+                .with(List.of(
+                        new AgentEntry(AgentKey.bic("MOVEGB22"), day, second),
+                        new AgentEntry(AgentKey.bic("GONEGB22"), day, null),
+                        new AgentEntry(AgentKey.member("GBDSC", "7"), AgentEntry.EARLIEST, second)));
+        Directory directory = Directory.read(file, roster);
+        Function<LocalDate, List<Integer>> banksOn = date -> Stream.of(
+                        "bic=MOVEGB22", "bic=GONEGB22", "bic=ROWSGB22", "system=GBDSC member=7", "member=$1")
+                .map(agent -> route("", Shorthand.agent("CdtrAgt", agent)).payeeAgent())
+                .map(new Router(directory.withRegister(register, date), "EUR")::bankOf)
+                .toList();
+
+        assertEquals(List.of(0, 0, 0, 1, 1), banksOn.apply(day.minusDays(1)));
+        assertEquals(List.of(1, -1, 0, 1, 1), banksOn.apply(day));
+    }
+
+    @Test
+    void theRowsOfAgentsBecomeKeysOfTheRegisterAsMessagesSpellThem() throws IOException {
+        list("bic,test gb 22,$0\nmember,7,$0,gbdsc\nmember,7,$1\nmember,a  b,$1\niban,listed,$1-1\n");
+        Files.writeString(
+                file.resolveSibling(Directory.CHANGES), filled("type,identifier,target,action\nmember,7,$1,remove\n"));
+
+        assertEquals(
+                Map.of(
+                        AgentKey.bic("TESTGB22"), Optional.of(filled("$0")),
+                        AgentKey.member("GBDSC", "7"), Optional.of(filled("$0")),
+                        AgentKey.member("7"), Optional.empty(),
+                        AgentKey.member("a b"), Optional.of(filled("$1"))),
+                DirectoryAgents.read(file, roster));
     }
 
     @Test

@@ -22,6 +22,11 @@ public final class IsoDocuments {
 
     private IsoDocuments() {}
 
+    /// Whether [#select] validates. `IsoSchemasTest` is skipped if it does not, so that a run shows it.
+    static boolean hasSchemas() {
+        return Files.isDirectory(SCHEMAS);
+    }
+
     public static String pacs008(String messageId, String... transactions) {
         return """
                 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
@@ -71,7 +76,7 @@ public final class IsoDocuments {
     /// beside the checkout.
     public static List<String> select(String document, String schema, String nodes, String value) throws Exception {
         assumingThat(
-                Files.isDirectory(SCHEMAS),
+                hasSchemas(),
                 () -> SchemaFactory.newDefaultInstance()
                         .newSchema(SCHEMAS.resolve(schema + ".xsd").toFile())
                         .newValidator()

@@ -60,7 +60,7 @@ final class Camt {
     }
 
     private static UUID idOf(String entry) {
-        String digits = text(entry, "TxId");
+        String digits = text(entry, "Refs", "Prtry", "Ref");
         if (digits.isEmpty()) return UUID.fromString(text(entry, "UETR"));
         return new UUID(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
     }

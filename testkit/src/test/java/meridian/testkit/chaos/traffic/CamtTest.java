@@ -20,7 +20,7 @@ class CamtTest {
         <Bal><Tp><CdOrPrtry><Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">6.50</Amt><CdtDbtInd>CRDT</CdtDbtInd></Bal>
         <Ntry><Amt Ccy="EUR">2.50</Amt><CdtDbtInd>DBIT</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>
         <AcctSvcrRef>20/3</AcctSvcrRef><BkTxCd><Prtry><Cd>TRANSFER</Cd></Prtry></BkTxCd>
-        <NtryDtls><TxDtls><Refs><TxId>0000000000000007000000000000000a</TxId></Refs>
+        <NtryDtls><TxDtls><Refs><Prtry><Tp>LedgerId</Tp><Ref>0000000000000007000000000000000a</Ref></Prtry></Refs>
         <RltdPties><CdtrAcct><Id><Othr><Id>B02-5</Id></Othr></Id></CdtrAcct></RltdPties></TxDtls></NtryDtls></Ntry></Stmt>
         """;
 

@@ -1,0 +1,166 @@
+package meridian.gateway.iso;
+
+import static meridian.gateway.iso.Pacs008.NAME;
+import static meridian.gateway.iso.Pacs008.malformed;
+import static meridian.gateway.iso.Pacs008.typeIn;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import meridian.gateway.iso.Document.Unhandled;
+import org.codehaus.stax2.XMLStreamReader2;
+
+/// Walks through whatever surrounds a document's messages. It reads each pacs.008, and notes each other message.
+final class Envelope {
+    private static final String NO_ID = "NOTPROVIDED";
+    private static final String DOCUMENT = "Document";
+    private static final int MAX_ID_LENGTH = 35;
+
+    /// The messages that travel with payments, for a file that gives them no namespace of their own.
+    private static final Map<String, String> TYPES_BY_ELEMENT = Map.of(
+            "FIToFIPmtStsRpt", "pacs.002",
+            "FIToFICstmrDrctDbt", "pacs.003",
+            "PmtRtr", "pacs.004",
+            "FIToFIPmtRvsl", "pacs.007",
+            "FICdtTrf", "pacs.009",
+            "FIToFIPmtStsReq", "pacs.028",
+            "CstmrCdtTrfInitn", "pain.001",
+            "RsltnOfInvstgtn", "camt.029",
+            "LqdtyCdtTrf", "camt.050",
+            "FIToFIPmtCxlReq", "camt.056");
+
+    /// With which the standard's messages begin.
+    private static final Set<String> HEADERS = Set.of("GrpHdr", "MsgHdr", "Assgnmt");
+
+    private final XMLStreamReader2 xml;
+    private final List<Message> messages = new ArrayList<>();
+    private final List<Unhandled> unhandled = new ArrayList<>();
+    private int room;
+
+    /// What the business header before the next message says of it.
+    boolean isPossibleDuplicate;
+
+    Envelope(XMLStreamReader2 xml, int maxTransactions) {
+        this.xml = xml;
+        room = maxTransactions;
+    }
+
+    Document read() throws XMLStreamException {
+        while (xml.hasNext()) {
+            int event = xml.next();
+            if (event == XMLStreamConstants.DTD) throw malformed(xml.getLocation(), "a DOCTYPE is not allowed");
+            if (event == XMLStreamConstants.START_ELEMENT) readElement("");
+        }
+        if (!messages.isEmpty()) return new Document(messages, unhandled);
+        String other =
+                unhandled.isEmpty() ? "" : "this is a " + unhandled.getFirst().type() + ", so ";
+        throw malformed(null, other + "the document holds no pacs.008 (FIToFICstmrCdtTrf)");
+    }
+
+    private void readElement(String parent) throws XMLStreamException {
+        String name = xml.getLocalName();
+        String type = typeOf(xml);
+        if (name.equals("AppHdr")) {
+            readBusinessHeader();
+        } else if (!type.startsWith(NAME)) {
+            note(type, skip(1));
+        } else if (name.equals("FIToFICstmrCdtTrf")) {
+            messages.add(new MessageReader(xml, room).read());
+            room -= messages.getLast().transactions().size();
+        } else if (name.equals("CdtTrfTxInf")) {
+            throw malformed(xml.getLocation(), "this CdtTrfTxInf is in no pacs.008 (FIToFICstmrCdtTrf)");
+        } else {
+            readChildren(name, parent);
+        }
+        if (name.equals(DOCUMENT)) isPossibleDuplicate = false;
+    }
+
+    /// An element that nothing names as a message is one if a `Document` holds it and it begins like one. Anywhere else
+    /// it may be an envelope, and so is one only if there is no other in it.
+    private void readChildren(String name, String parent) throws XMLStreamException {
+        int foundBefore = messages.size() + unhandled.size();
+        String first = "";
+        String id = NO_ID;
+        while (nextChild()) {
+            boolean isHeader = first.isEmpty() && HEADERS.contains(xml.getLocalName());
+            if (first.isEmpty()) first = xml.getLocalName();
+            if (isHeader && (first.equals("Assgnmt") || parent.equals(DOCUMENT))) {
+                note(name, skip(2));
+                return;
+            }
+            if (isHeader && first.equals("GrpHdr")) id = skip(1);
+            else readElement(name);
+        }
+        if (messages.size() + unhandled.size() > foundBefore) return;
+        if (first.equals("GrpHdr")) note(name, id);
+        else if (name.equals(DOCUMENT) && !first.isEmpty()) note(first, NO_ID);
+    }
+
+    private boolean nextChild() throws XMLStreamException {
+        for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
+            if (event == XMLStreamConstants.START_ELEMENT) return true;
+        }
+        return false;
+    }
+
+    private void readBusinessHeader() throws XMLStreamException {
+        isPossibleDuplicate = false;
+        while (nextChild()) {
+            switch (xml.getLocalName()) {
+                case "PssblDplct" -> isPossibleDuplicate |= text().matches("(?i)true|1");
+                case "CpyDplct" -> isPossibleDuplicate |= text().matches("(?i)DUPL|CODU");
+                default -> xml.skipElement();
+            }
+        }
+    }
+
+    /// Of the element at whose start the reader stands, less any elements in it.
+    private String text() throws XMLStreamException {
+        var text = new StringBuilder();
+        for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
+            if (event == XMLStreamConstants.START_ELEMENT) xml.skipElement();
+            else if (event == XMLStreamConstants.CHARACTERS || event == XMLStreamConstants.CDATA)
+                text.append(xml.getText());
+        }
+        return text.toString().strip();
+    }
+
+    private void note(String type, String id) {
+        if (room-- == 0) throw Pacs008.tooMany();
+        unhandled.add(new Unhandled(fits(type) ? type : NO_ID, id));
+    }
+
+    /// Leaves that many open elements, and returns the first id in them. A recall or a rejection may quote the payment
+    /// that it is about, so nothing else inside another message is read.
+    private String skip(int open) throws XMLStreamException {
+        String id = "";
+        boolean isInId = false;
+        for (int depth = open; depth > 0; ) {
+            int event = xml.next();
+            if (event == XMLStreamConstants.START_ELEMENT) depth++;
+            else if (event == XMLStreamConstants.END_ELEMENT) depth--;
+            else if (event == XMLStreamConstants.CHARACTERS && isInId)
+                id = xml.getText().strip();
+            isInId = id.isEmpty() && xml.isStartElement() && xml.getLocalName().matches("MsgId|Id");
+        }
+        return fits(id) ? id : NO_ID;
+    }
+
+    private static boolean fits(String id) {
+        return !id.isEmpty()
+                && id.codePointCount(0, id.length()) <= MAX_ID_LENGTH
+                && id.chars().noneMatch(Character::isISOControl);
+    }
+
+    /// An envelope's elements count as pacs.008, so that the search goes on inside them.
+    private static String typeOf(XMLStreamReader2 xml) {
+        String type = typeIn(xml.getNamespaceURI());
+        String byName = TYPES_BY_ELEMENT.get(xml.getLocalName());
+        if (byName == null || !type.startsWith(NAME)) return type;
+        String ofChildren = typeIn(xml.getNamespaceURI(""));
+        return ofChildren.startsWith(byName) ? ofChildren : byName;
+    }
+}
