@@ -28,6 +28,7 @@ const OUTCOMES = [
   "not_signed",
   "own_account",
   "expiry_too_far",
+  "payee_bank_suspended",
 ] as const;
 
 export type Outcome =

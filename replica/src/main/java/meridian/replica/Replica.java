@@ -156,14 +156,14 @@ public final class Replica implements Part {
     private final class ToOrdering implements FollowerListener {
         @Override
         public void restored(Restored state) {
-            ordering.restored(new Standing(state.commit(), state.banks(), state.roster()));
+            ordering.restored(new Standing(state.commit(), state.banks(), state.membership()));
         }
 
         @Override
         public void executed(ExecutedBlock block) {
             long enacted = block.block().header().acts().isEmpty() ? 0 : countEnacted(block);
             ordering.executed(
-                    new Standing(block.commit(), block.banks(), block.roster()),
+                    new Standing(block.commit(), block.banks(), block.membership()),
                     block.block().header(),
                     follower.epochs().restartOver(block.height()) != null,
                     Waste.of(block.block(), block.batchResults(), (int) enacted, block.banks(), block.roster()),
@@ -271,6 +271,11 @@ public final class Replica implements Part {
         @Override
         public boolean wouldAccept(Bytes act) {
             return membership.wouldAccept(act);
+        }
+
+        @Override
+        public long firstHeightFor(Bytes act) {
+            return membership.firstHeightFor(act);
         }
     }
 

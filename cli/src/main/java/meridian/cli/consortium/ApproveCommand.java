@@ -1,19 +1,19 @@
 package meridian.cli.consortium;
 
-import picocli.CommandLine.Option;
-import java.util.Map;
-import meridian.protocol.act.Change;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import meridian.cli.CommandFailure;
 import meridian.cli.SharedFile;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.protocol.act.Change;
 import meridian.protocol.roster.Approval;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @AutoService(Subcommand.class)
@@ -27,7 +27,8 @@ public final class ApproveCommand implements Subcommand {
 
     @Option(
             names = "--ready",
-            description = "For a switch of the rules: give your word that all your bank's processes know them, where this folder cannot ask.")
+            description =
+                    "For a switch of the rules: give your word that all your bank's processes know them, where this folder cannot ask.")
     boolean vouches;
 
     @Override
@@ -44,7 +45,8 @@ public final class ApproveCommand implements Subcommand {
         if (rules != null) Review.check(rules, own.cluster());
         motion.agents().forEach(entry -> Terminal.note("  " + entry.describe()));
         Terminal.note(own.name() + " approves, until " + motion.expires() + ": " + motion.describe());
-        Motion signed = motion.approvedBy(own, rules == null ? Readiness.Statement.NONE : readinessOf(own, rules.version()));
+        Motion signed =
+                motion.approvedBy(own, rules == null ? Readiness.Statement.NONE : readinessOf(own, rules.version()));
         SharedFile.add(file, real -> {
             Motion now = Motion.read(real, own.domain());
             if (!now.isCopyOf(motion)) throw replaced();
@@ -58,7 +60,8 @@ public final class ApproveCommand implements Subcommand {
             Terminal.note("Down, or not ready for version " + version + ": " + String.join(", ", statement.those(false))
                     + ". The file says so: approve again once they run a build that knows it");
         } else if (own.isOffline() && !vouches) {
-            Terminal.note("No process of " + own.name() + " counts as ready for it. If all are, approve again with --ready");
+            Terminal.note(
+                    "No process of " + own.name() + " counts as ready for it. If all are, approve again with --ready");
         }
         return statement;
     }
@@ -76,8 +79,7 @@ public final class ApproveCommand implements Subcommand {
         Approval approval = own.approve(proposed.proposal());
         SharedFile.add(file, real -> {
             ProposalFile now = ProposalFile.read(real, own.domain());
-            if (!now.proposal().equals(proposed.proposal()))
-throw replaced();
+            if (!now.proposal().equals(proposed.proposal())) throw replaced();
             return now.with(approval).toJson();
         });
     }

@@ -1,6 +1,5 @@
 package meridian.cli.consortium;
 
-import picocli.CommandLine.Option;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.SigningDomain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @AutoService(Subcommand.class)
@@ -30,10 +30,13 @@ public final class EnactCommand implements Subcommand {
     @Parameters(
             paramLabel = "PROPOSAL",
             arity = "1..*",
-            description = "Copies of one proposal, whose approvals are pooled. A switch of the rules may come with a proposal of agents.")
+            description =
+                    "Copies of one proposal, whose approvals are pooled. A switch of the rules may come with a proposal of agents.")
     List<Path> files = List.of();
 
-    @Option(names = "--without-agents", description = "Switch the rules although the agents of directory.csv cannot then pay.")
+    @Option(
+            names = "--without-agents",
+            description = "Switch the rules although the agents of directory.csv cannot then pay.")
     boolean mayLeaveAgents;
 
     @Override
@@ -42,7 +45,12 @@ public final class EnactCommand implements Subcommand {
         SigningDomain domain = cluster.genesis().domain(Ed25519.SCHEME);
         List<Path> motions = files.stream().filter(Motion::isIn).toList();
         if (motions.size() == files.size()) {
-            new Enacting(cluster, files.stream().map(file -> Motion.read(file, domain)).toList()).run(mayLeaveAgents);
+            new Enacting(
+                            cluster,
+                            files.stream()
+                                    .map(file -> Motion.read(file, domain))
+                                    .toList())
+                    .run(mayLeaveAgents);
             return 0;
         }
         if (!motions.isEmpty()) throw new CommandFailure("the files hold different proposals");

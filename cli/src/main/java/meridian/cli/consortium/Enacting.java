@@ -2,8 +2,6 @@ package meridian.cli.consortium;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import meridian.cli.CommandFailure;
@@ -48,9 +46,11 @@ final class Enacting {
     /// @param mayLeaveAgents whether to switch although the register would lack the agents of the folder's directory
     void run(boolean mayLeaveAgents) throws IOException, InterruptedException {
         MembershipState state = OwnNodes.stateOf(cluster);
-        Change.SwitchRules rules = switches.isEmpty() ? null : switches.getFirst().rules();
+        Change.SwitchRules rules =
+                switches.isEmpty() ? null : switches.getFirst().rules();
         int version = rules == null ? NewForms.RULES : rules.version();
-        boolean isDue = rules != null && (state.rules().version() != version || switches.getFirst().delay() == null);
+        boolean isDue = rules != null
+                && (state.rules().version() != version || switches.getFirst().delay() == null);
         if (rules == null && !NewForms.holdUnder(state.rules().version())) {
             throw new CommandFailure("the register of agents begins with version " + NewForms.RULES
                     + " of the rules; enact this together with 'meridian propose rules " + NewForms.RULES + "'");
@@ -58,7 +58,8 @@ final class Enacting {
         var stated = new TreeMap<String, Readiness.Statement>();
         switches.forEach(copy -> copy.signers().forEach((bank, signer) -> stated.put(bank, signer.readiness())));
         Readiness readiness = Readiness.of(cluster, version, stated);
-        if (isDue && version > state.rules().before()) readiness.check(state.roster()).forEach(Terminal::note);
+        if (isDue && version > state.rules().before())
+            readiness.check(state.roster()).forEach(Terminal::note);
         if (isDue && agents.isEmpty() && !mayLeaveAgents) Registration.requireNoneLeftOut(cluster, state, version);
         List<Act.Governance> parts = partsUnder(state.roster());
         // One of an earlier release would refuse the agents, and never show the switch.
@@ -89,7 +90,8 @@ final class Enacting {
             Proposal rung = delay == null
                     ? motion.proposals().getFirst()
                     : Ladder.firstFrom(nodes.heightIn(delay), motion.proposals())
-                            .orElseThrow(() -> new CommandFailure("the ledger has passed every height that this proposal allows; propose it again"));
+                            .orElseThrow(() -> new CommandFailure(
+                                    "the ledger has passed every height that this proposal allows; propose it again"));
             try {
                 nodes.enact(Motion.actOf(switches, rung, roster, domain));
                 return;
@@ -101,10 +103,13 @@ final class Enacting {
     }
 
     /// The parts are offered all along, so that the switch's own block can carry them.
-    private static void awaitSwitch(OwnNodes nodes, int version, List<Act.Governance> parts, boolean printsIt) throws InterruptedException {
+    private static void awaitSwitch(OwnNodes nodes, int version, List<Act.Governance> parts, boolean printsIt)
+            throws InterruptedException {
         var progress = new Progress();
         long highest = -1;
-        for (long movedNanos = System.nanoTime(); System.nanoTime() - movedNanos < STANDSTILL.toNanos(); Thread.sleep(POLL)) {
+        for (long movedNanos = System.nanoTime();
+                System.nanoTime() - movedNanos < STANDSTILL.toNanos();
+                Thread.sleep(POLL)) {
             OwnNodes.Reading now = nodes.tryNewest().orElse(null);
             if (now == null) continue;
             var rules = now.state().rules();
@@ -130,7 +135,8 @@ final class Enacting {
             // The ledger's list of acts is short, so it may have forgotten a part that its register holds.
             var register = Registration.registerOf(nodes.newest().state());
             boolean isHeld = part.proposal().change() instanceof Change.RegisterAgents(var entries)
-                    && entries.stream().allMatch(entry -> register.entriesOf(entry.key()).contains(entry));
+                    && entries.stream()
+                            .allMatch(entry -> register.entriesOf(entry.key()).contains(entry));
             if (!isHeld) throw refusal;
         }
     }

@@ -5,12 +5,10 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.PublicFiles;
@@ -37,7 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
 ///
 /// @param delay from `enact` to the switch, where there are rungs to choose from
 /// @param signers by bank
-record Motion(Hash ledger, List<Proposal> proposals, @Nullable Duration delay, SortedMap<String, Signer> signers) {
+record Motion(
+        Hash ledger, List<Proposal> proposals, @Nullable Duration delay, SortedMap<String, Signer> signers) {
     private static final String FORMAT = "meridian-motion/1";
     private static final int MAX_PROPOSALS = 1024;
 
@@ -57,20 +56,25 @@ record Motion(Hash ledger, List<Proposal> proposals, @Nullable Duration delay, S
                             && (delay != null || proposals.size() == 1);
                 default -> false;
             };
-            require(isAlike && proposal.expiresMillis() == first.expiresMillis(), "its proposals do not belong together");
+            require(
+                    isAlike && proposal.expiresMillis() == first.expiresMillis(),
+                    "its proposals do not belong together");
         }
-        signers.forEach((bank, signer) -> require(
-                signer.signatures.size() == proposals.size(), bank + " has not signed each of its proposals"));
+        signers.forEach((bank, signer) ->
+                require(signer.signatures.size() == proposals.size(), bank + " has not signed each of its proposals"));
     }
 
     static Motion of(Hash ledger, List<? extends Change> changes, @Nullable Duration delay, long expiresMillis) {
-        var proposals = changes.stream().map(change -> ProposalFile.propose(change, expiresMillis)).toList();
+        var proposals = changes.stream()
+                .map(change -> ProposalFile.propose(change, expiresMillis))
+                .toList();
         return new Motion(ledger, proposals, delay, new TreeMap<>());
     }
 
     /// If not, it is for [ProposalFile] to read, or to refuse.
     static boolean isIn(Path file) {
-        return PublicFiles.read(file, bytes -> FORMAT.equals(Json.parse(bytes).path("format").stringValue("")));
+        return PublicFiles.read(
+                file, bytes -> FORMAT.equals(Json.parse(bytes).path("format").stringValue("")));
     }
 
     static Motion read(Path file, SigningDomain domain) {
@@ -125,7 +129,8 @@ record Motion(Hash ledger, List<Proposal> proposals, @Nullable Duration delay, S
         int index = copies.getFirst().proposals.indexOf(proposal);
         var offered = copies.stream()
                 .flatMap(copy -> copy.signers.entrySet().stream())
-                .map(signer -> new Approval(signer.getKey(), signer.getValue().signatures.get(index)))
+                .map(signer -> new Approval(
+                        signer.getKey(), signer.getValue().signatures.get(index)))
                 .distinct()
                 .toList();
         var valid = Approvals.valid(offered, proposal, roster, domain);

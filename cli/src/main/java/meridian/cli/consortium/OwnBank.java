@@ -1,6 +1,5 @@
 package meridian.cli.consortium;
 
-import meridian.protocol.crypto.Signature;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
+import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
@@ -96,7 +96,9 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain, Path f
 
     List<Signature> approveEach(List<Proposal> proposals) {
         Signer key = KeyFile.read(governanceKey);
-        return proposals.stream().map(proposal -> Approval.of(proposal, name, key, domain).signature()).toList();
+        return proposals.stream()
+                .map(proposal -> Approval.of(proposal, name, key, domain).signature())
+                .toList();
     }
 
     /// Under the key that this roster names, if that is one which the bank has since replaced and still keeps.

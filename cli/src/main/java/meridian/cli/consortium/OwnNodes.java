@@ -154,7 +154,8 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     private static CommandFailure noProgress() {
-        return new CommandFailure("no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
+        return new CommandFailure(
+                "no node here sees the ledger advance, so nothing was changed; see 'meridian status'");
     }
 
     /// Like [#stateOf], but a node that runs has time to answer.
@@ -179,11 +180,7 @@ public final class OwnNodes implements AutoCloseable {
 
     /// Whether any is up to date and sees progress.
     boolean areCurrent() {
-        return asked.stream()
-                .limit(MAX_ASKED)
-                .map(node -> http.probe(node, "/health", TIMEOUT))
-                .toList()
-                .stream()
+        return asked.stream().limit(MAX_ASKED).map(node -> http.probe(node, "/health", TIMEOUT)).toList().stream()
                 .anyMatch(health -> health.join()
                         .filter(answer -> answer.statusCode() == 200)
                         .isPresent());

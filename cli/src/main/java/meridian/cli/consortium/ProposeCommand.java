@@ -1,16 +1,14 @@
 package meridian.cli.consortium;
 
 import static java.util.Objects.requireNonNullElse;
-import java.nio.file.Files;
-import java.time.LocalDate;
-import java.util.ArrayList;
-import meridian.cli.cluster.Cluster;
-import meridian.protocol.agent.AgentRegister;
-import meridian.protocol.genesis.NewForms;
+
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import meridian.cli.CommandFailure;
@@ -18,14 +16,17 @@ import meridian.cli.CommandGroup;
 import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.layout.BankFolder;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.genesis.BankDescription;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
@@ -40,22 +41,26 @@ import picocli.CommandLine.Parameters;
 @Command(name = "propose", description = "Write a proposal for the banks to approve.")
 public final class ProposeCommand extends CommandGroup {
     @Command(description = "Admit a new bank.")
-    void admit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException, InterruptedException {
+    void admit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description)
+            throws IOException, InterruptedException {
         draft.write(Change.AdmitBank::new, description);
     }
 
     @Command(description = "Readmit a convicted bank, or one that lost its keys, with all keys and nodes new.")
-    void readmit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description) throws IOException, InterruptedException {
+    void readmit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description)
+            throws IOException, InterruptedException {
         draft.write(Change.ReadmitBank::new, description);
     }
 
     @Command(description = "Stop a bank from paying, approving and holding a seat.")
-    void suspend(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException, InterruptedException {
+    void suspend(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank)
+            throws IOException, InterruptedException {
         draft.write(new Change.SuspendBank(bank, true));
     }
 
     @Command(description = "End a bank's suspension, or restore its allowance of epochs.")
-    void reinstate(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank) throws IOException, InterruptedException {
+    void reinstate(@Mixin Draft draft, @Parameters(paramLabel = "BANK") String bank)
+            throws IOException, InterruptedException {
         draft.write(new Change.SuspendBank(bank, false));
     }
 
@@ -81,7 +86,8 @@ public final class ProposeCommand extends CommandGroup {
     }
 
     @Command(name = "remove-node", description = "Remove a standby or watcher.")
-    void removeNode(@Mixin Draft draft, @Parameters(paramLabel = "NODE") String node) throws IOException, InterruptedException {
+    void removeNode(@Mixin Draft draft, @Parameters(paramLabel = "NODE") String node)
+            throws IOException, InterruptedException {
         draft.write(new Change.RemoveNode(node));
     }
 
@@ -113,14 +119,21 @@ public final class ProposeCommand extends CommandGroup {
         draft.write(new Change.SetParameter(Parameter.named(name), value));
     }
 
-    @Command(description = "Switch to a version of the rules, or call a switch off by naming the present one. A node that does not know the version stops at the switch.")
+    @Command(
+            description =
+                    "Switch to a version of the rules, or call a switch off by naming the present one. A node that does not know the version stops at the switch.")
     void rules(
             @Mixin Draft draft,
-            @Option(names = "--in", paramLabel = "DELAY", description = "How long after 'enact', such as 30s, 10m or 2h (default: 10s).")
-            @Nullable String in,
+            @Option(
+                            names = "--in",
+                            paramLabel = "DELAY",
+                            description = "How long after 'enact', such as 30s, 10m or 2h (default: 10s).")
+                    @Nullable
+                    String in,
             @Parameters(paramLabel = "VERSION") int version,
             @Parameters(paramLabel = "HEIGHT", arity = "0..1", description = "An exact height, in place of the delay.")
-            @Nullable Long height)
+                    @Nullable
+                    Long height)
             throws IOException, InterruptedException {
         if (height != null && in != null) throw new CommandFailure("give a height or --in, not both");
         Cluster cluster = draft.dir.open();
@@ -134,21 +147,31 @@ public final class ProposeCommand extends CommandGroup {
         }
         Review.check(changes.getFirst(), cluster);
         var motions = new ArrayList<>(List.of(draft.motion(changes, delay)));
-        if (draft.enacts && NewForms.holdUnder(version)) motions.addAll(agentsIn(Registration.directoryOf(cluster), null, draft));
+        if (draft.enacts && NewForms.holdUnder(version))
+            motions.addAll(agentsIn(Registration.directoryOf(cluster), null, draft));
         draft.write(motions);
     }
 
-    @Command(description = "Enter a directory's bic and member rows in the ledger's register, which says which bank pays for each debtor's agent.")
+    @Command(
+            description =
+                    "Enter a directory's bic and member rows in the ledger's register, which says which bank pays for each debtor's agent.")
     void agents(
             @Mixin Draft draft,
-            @Option(names = "--from", paramLabel = "DATE", description = "The first settlement date of agents that move or leave. The ledger wants two days' notice (default: two days after the proposal expires).")
-            @Nullable LocalDate from,
-            @Parameters(paramLabel = "FILE", arity = "0..1", description = "Default: directory.csv in D.") @Nullable Path file)
+            @Option(
+                            names = "--from",
+                            paramLabel = "DATE",
+                            description =
+                                    "The first settlement date of agents that move or leave. The ledger wants two days' notice (default: two days after the proposal expires).")
+                    @Nullable
+                    LocalDate from,
+            @Parameters(paramLabel = "FILE", arity = "0..1", description = "Default: directory.csv in D.") @Nullable
+                    Path file)
             throws IOException, InterruptedException {
         Path directory = file != null ? file : Registration.directoryOf(draft.dir.open());
         if (!Files.isRegularFile(directory)) throw new CommandFailure("there is no file " + directory);
         List<Motion> motions = agentsIn(directory, from, draft);
-        if (motions.isEmpty()) Terminal.note("The register already has every agent of " + directory + ", so there is nothing to propose");
+        if (motions.isEmpty())
+            Terminal.note("The register already has every agent of " + directory + ", so there is nothing to propose");
         else draft.write(motions);
     }
 
@@ -162,7 +185,9 @@ public final class ProposeCommand extends CommandGroup {
         var parts = Registration.partsFor(directory, OwnNodes.stateOf(cluster), moveDay);
         if (parts.isEmpty()) return List.of();
         Motion motion = Motion.of(cluster.genesis().hash(), parts, null, expiresMillis);
-        long moving = motion.agents().stream().filter(entry -> entry.firstDay().equals(moveDay)).count();
+        long moving = motion.agents().stream()
+                .filter(entry -> entry.firstDay().equals(moveDay))
+                .count();
         if (moving > 0) {
             Terminal.note(moving + " of the agents already have a bank, and change for settlement dates from " + moveDay
                     + ". That must be enacted by " + moveDay.minusDays(AgentRegister.NOTICE_DAYS) + ", in UTC");
@@ -184,7 +209,9 @@ public final class ProposeCommand extends CommandGroup {
                 description = "How long it stays open, at most 29 (default: ${DEFAULT-VALUE}).")
         int days = 7;
 
-        @Option(names = "--enact", description = "In a sandbox: approve it with every bank's key and enact it, with no file.")
+        @Option(
+                names = "--enact",
+                description = "In a sandbox: approve it with every bank's key and enact it, with no file.")
         boolean enacts;
 
         Duration life() {
@@ -214,7 +241,8 @@ public final class ProposeCommand extends CommandGroup {
             else PublicFiles.publish(out, motions.getFirst().toJson());
         }
 
-        void write(Function<BankDescription, Change> change, Path description) throws IOException, InterruptedException {
+        void write(Function<BankDescription, Change> change, Path description)
+                throws IOException, InterruptedException {
             SignedDescription signed = PublicFiles.read(description, SignedDescription::fromJson);
             write(change.apply(signed.verified(Ed25519.SCHEME)), signed.signature());
         }
@@ -223,7 +251,8 @@ public final class ProposeCommand extends CommandGroup {
             write(change, null);
         }
 
-        private void write(Change change, @Nullable Signature descriptionSignature) throws IOException, InterruptedException {
+        private void write(Change change, @Nullable Signature descriptionSignature)
+                throws IOException, InterruptedException {
             requireNewFile();
             Review.check(change, dir.open());
             var file = new ProposalFile(

@@ -6,20 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Survey;
-import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,7 +32,9 @@ record Readiness(int version, Map<String, SortedMap<String, Boolean>> seen, Map<
         static final Statement NONE = new Statement(new TreeMap<>(), false);
 
         List<String> those(boolean areReady) {
-            return processes.keySet().stream().filter(name -> Boolean.valueOf(areReady).equals(processes.get(name))).toList();
+            return processes.keySet().stream()
+                    .filter(name -> Boolean.valueOf(areReady).equals(processes.get(name)))
+                    .toList();
         }
 
         void addTo(ObjectNode json) {
@@ -64,7 +62,8 @@ record Readiness(int version, Map<String, SortedMap<String, Boolean>> seen, Map<
         try (var http = new ClusterHttp(cluster)) {
             var survey = Survey.patient(cluster, http);
             var banks = Stream.concat(cluster.nodes().stream(), cluster.gateways().stream());
-            for (Entry process : Stream.concat(banks, cluster.file().spares().stream()).toList()) {
+            for (Entry process :
+                    Stream.concat(banks, cluster.file().spares().stream()).toList()) {
                 boolean knows = survey.buildOf(cluster.process(process.name()))
                         .filter(build -> build.rulesKnown() >= version)
                         .isPresent();
@@ -88,7 +87,8 @@ record Readiness(int version, Map<String, SortedMap<String, Boolean>> seen, Map<
         int size = roster.committee().size();
         int needed = size - roster.committee().faults();
         if (size - seats.size() < needed) {
-            throw new CommandFailure("only " + (size - seats.size()) + " of the " + size + " seats are ready for version "
+            throw new CommandFailure("only " + (size - seats.size()) + " of the " + size
+                    + " seats are ready for version "
                     + version + " of the rules, and the ledger would stop with fewer than " + needed + ". Not ready: "
                     + String.join(", ", seats) + ". Their banks must upgrade them, and then approve again");
         }
@@ -96,13 +96,20 @@ record Readiness(int version, Map<String, SortedMap<String, Boolean>> seen, Map<
         warn(warnings, "seats", seats);
         warn(warnings, "standbys", unready(roster, Role.STANDBY));
         warn(warnings, "watchers", unready(roster, Role.WATCHER));
-        warn(warnings, "gateways", roster.banks().stream().flatMap(bank -> unreadyGateways(bank, roster)).distinct().toList());
+        warn(
+                warnings,
+                "gateways",
+                roster.banks().stream()
+                        .flatMap(bank -> unreadyGateways(bank, roster))
+                        .distinct()
+                        .toList());
         return warnings;
     }
 
     private void warn(List<String> warnings, String kind, List<String> names) {
         if (names.isEmpty()) return;
-        warnings.add("These " + kind + " are left behind at the switch unless they are upgraded: " + String.join(", ", names));
+        warnings.add("These " + kind + " are left behind at the switch unless they are upgraded: "
+                + String.join(", ", names));
     }
 
     private List<String> unready(Roster roster, Role role) {
@@ -121,7 +128,8 @@ record Readiness(int version, Map<String, SortedMap<String, Boolean>> seen, Map<
     private Stream<String> unreadyGateways(Bank bank, Roster roster) {
         var known = knownOf(bank.name());
         known.keySet().removeIf(name -> roster.node(name) != null);
-        if (known.isEmpty() && !statementBy(bank.name()).vouches) return Stream.of("those of " + bank.name() + " (no word)");
+        if (known.isEmpty() && !statementBy(bank.name()).vouches)
+            return Stream.of("those of " + bank.name() + " (no word)");
         return new Statement(known, false).those(false).stream();
     }
 

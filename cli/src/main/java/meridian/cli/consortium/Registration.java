@@ -35,7 +35,8 @@ public final class Registration {
     /// For `up`. Where the folder holds every bank's key, it enters the agents of its directory.
     public static void keepUpInSandbox(Cluster cluster) throws IOException, InterruptedException {
         Path file = directoryOf(cluster);
-        if (!Files.exists(file) || cluster.gateways().size() < cluster.genesis().founders().size()) return;
+        if (!Files.exists(file)
+                || cluster.gateways().size() < cluster.genesis().founders().size()) return;
         MembershipState state = OwnNodes.awaitStateOf(cluster);
         if (!Sandboxed.canEnact(cluster, state.roster())) return;
         long expiresMillis = Expiry.after(BRIEF_LIFE, Proposal.MAX_LIFE, cluster);
@@ -77,7 +78,8 @@ public final class Registration {
     private static void dropOwn(Map<AgentKey, Optional<String>> wanted, AgentKey key, Bank bank, Path file) {
         Optional<String> other = wanted.getOrDefault(key, Optional.empty()).filter(name -> !name.equals(bank.name()));
         if (other.isPresent())
-            Terminal.note(file + " gives " + key + " to " + other.get() + ", but it is " + bank.name() + "'s own, and never moves");
+            Terminal.note(file + " gives " + key + " to " + other.get() + ", but it is " + bank.name()
+                    + "'s own, and never moves");
         wanted.remove(key);
     }
 
@@ -85,7 +87,8 @@ public final class Registration {
     static void requireNoneLeftOut(Cluster cluster, MembershipState state, int version) {
         if (state.hasNewForms() || !NewForms.holdUnder(version)) return;
         Path file = directoryOf(cluster);
-        if (partsFor(file, state, AgentRegister.firstDayWithNotice(System.currentTimeMillis())).isEmpty()) return;
+        if (partsFor(file, state, AgentRegister.firstDayWithNotice(System.currentTimeMillis()))
+                .isEmpty()) return;
         throw new CommandFailure("the agents of " + file + " could not pay after the switch; have 'meridian propose"
                 + " agents' approved and enact both files together, or add --without-agents");
     }

@@ -1,6 +1,5 @@
 package meridian.cli.consortium;
 
-import meridian.protocol.genesis.NewForms;
 import java.io.IOException;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
@@ -9,6 +8,7 @@ import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 

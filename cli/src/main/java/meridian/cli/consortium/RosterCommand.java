@@ -1,22 +1,22 @@
 package meridian.cli.consortium;
 
-import meridian.protocol.agent.AgentEntry;
-import meridian.protocol.agent.AgentKey;
-import meridian.protocol.agent.AgentRecords;
-import meridian.cli.CommandFailure;
-import meridian.protocol.genesis.NewForms;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.CsvOutput;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
@@ -74,7 +74,9 @@ public final class RosterCommand extends CommandGroup {
         }
     }
 
-    @Command(description = "The register of agents: which bank pays for each BIC and member id, from which settlement date.")
+    @Command(
+            description =
+                    "The register of agents: which bank pays for each BIC and member id, from which settlement date.")
     void agents(@Mixin ClusterOption dir) throws IOException {
         AgentRecords agents = OwnNodes.stateOf(dir.open()).agents();
         if (agents == null) {

@@ -22,7 +22,9 @@ final class Sandboxed {
     }
 
     static void enact(Cluster cluster, Proposal proposal) throws IOException, InterruptedException {
-        var approvals = enoughBanks(cluster).stream().map(bank -> bank.approve(proposal)).toList();
+        var approvals = enoughBanks(cluster).stream()
+                .map(bank -> bank.approve(proposal))
+                .toList();
         try (var nodes = new OwnNodes(cluster)) {
             nodes.enact(new Act.Governance(proposal, Approvals.merged(approvals.stream())));
         }
@@ -52,7 +54,8 @@ final class Sandboxed {
         var domain = cluster.genesis().domain(Ed25519.SCHEME);
         for (Bank bank : roster.banks()) {
             var own = new OwnBank(cluster, bank.name(), domain);
-            if (!bank.suspended() && Files.isReadable(own.governanceKey()) && own.hasPresentKeyIn(roster)) banks.add(own);
+            if (!bank.suspended() && Files.isReadable(own.governanceKey()) && own.hasPresentKeyIn(roster))
+                banks.add(own);
         }
         return banks;
     }

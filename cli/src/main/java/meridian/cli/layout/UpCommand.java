@@ -1,6 +1,5 @@
 package meridian.cli.layout;
 
-import meridian.cli.consortium.Registration;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +18,7 @@ import meridian.cli.cluster.Machine;
 import meridian.cli.cluster.Ports;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
+import meridian.cli.consortium.Registration;
 import meridian.cli.layout.Placement.Spot;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;

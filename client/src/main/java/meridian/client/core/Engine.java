@@ -12,10 +12,12 @@ import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Letter;
 import meridian.client.core.failover.Spare;
 import meridian.client.core.port.Environment;
+import meridian.client.core.read.Agents;
 import meridian.client.core.read.Balances;
 import meridian.client.core.read.Reads;
 import meridian.client.core.read.Receipts;
 import meridian.client.core.read.Rosters;
+import meridian.client.core.read.Switchover;
 import meridian.client.core.trust.Assembler;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.CheckBudget;
@@ -72,6 +74,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Survey survey;
     final Forks forks;
     final Rosters rosters;
+    final Agents agents;
 
     private final Environment environment;
     private final Loop loop;
@@ -87,6 +90,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private final Wishes wishes;
     private final Spare spare;
     private final Guests guests;
+    private final Switchover switchover;
     private volatile GatewayStatus status;
     private volatile long measuredNanos;
 
@@ -115,8 +119,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         guests = new Guests(environment, tenure, fitness, reads);
         balances = new Balances(loop, certificates, early, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven, early);
-        rosters = new Rosters(environment, certificates, floor, fitness, queries, reads, tenure, this::rosterChanged);
-
+        agents = new Agents(environment, queries, this::agentsChanged);
+        rosters = new Rosters(
+                environment, certificates, floor, fitness, queries, reads, tenure, agents, this::rosterChanged);
+        switchover = new Switchover(certificates, tenure, rosters, agents);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
     }
@@ -196,7 +202,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         if (letter == null || letter.restartHeight() != certificates.restartHeight()) return;
         if (letter.kind().isFromWriter()) {
             spare.receive(carrier, letter);
-        } else if (letter.opening().equals(tenure.opening()) && !tenure.writes().isDisabled()) {
+        } else if (letter.opening().equals(tenure.opening())
+                && !tenure.writes().isDisabled()
+                && switchover.admits(letter)) {
             // A writer that cannot pay keeps silent, so that its spare takes over.
             spare.calledAsWriter();
             guests.receive(carrier, letter);
@@ -272,6 +280,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         // Only after the last of a run of handovers, or each would bring the rest again from every member.
         loop.post(() -> {
             if (certificates.epochs().epoch() == next.epoch()) subscribe(nodes.members());
+            switchover.committeeChanged(previous, next);
         });
         // Members that stay keep their pools, unless they are back with a new key.
         var joined = new ArrayList<>(next.members());
@@ -337,6 +346,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         nodes.update(roster, certificates.epochs().current());
     }
 
+    private void agentsChanged() {
+        switchover.review();
+    }
+
     private void readHead() {
         rosters.poll();
     }
@@ -400,6 +413,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         if (tenure.isLive()) survey.tick();
         tenure.tick();
         spare.tick();
+        switchover.review();
         guests.tick();
         if (fitness.owesALook()) rosters.poll();
         rosters.answerBarredCallers();

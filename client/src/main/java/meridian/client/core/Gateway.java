@@ -26,6 +26,7 @@ import meridian.client.core.read.Read;
 import meridian.client.core.write.Inbox;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Write;
+import meridian.protocol.agent.AgentView;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
@@ -133,7 +134,18 @@ public final class Gateway implements Receiver {
         return engine.rosters.isProven();
     }
 
-    /// A roster that is no older than this call. It fails without a quorum.
+    /// The newest register of agents and cut-over that have been proven, or what the genesis says before that.
+    public AgentView agents() {
+        return engine.agents.view();
+    }
+
+    /// The gate: whether the ledger is known to have switched to version 3 of the rules. Until then a gateway sends and
+    /// stores only what release 3.0.0 can read.
+    public boolean hasNewForms() {
+        return engine.agents.hasNewForms();
+    }
+
+    /// A roster that is no older than this call, by when [#agents] is no older either. It fails without a quorum.
     public CompletableFuture<Roster> confirmRoster(Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.rosters.confirm(deadline)));
     }

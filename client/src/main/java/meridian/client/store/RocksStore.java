@@ -128,6 +128,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         }
     }
 
+    @Override
+    public void markSwitched() {
+        later(new CompletableFuture<>(), lock::switched);
+    }
+
     static void requireOwner(IndexSummary summary, Path folder, Hash ledger, int bank) {
         if (!summary.ledger().equals(ledger)) {
             throw new StartupException("wrong_genesis", folder + " belongs to the ledger " + summary.ledger());

@@ -2,6 +2,7 @@ package meridian.protocol.agent;
 
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -10,9 +11,9 @@ import meridian.protocol.wire.Writer;
 public record AgentRecords(CutOver cutOver, AgentRegister register) implements Writable {
     /// The hash of all that the membership state holds beside the roster, so that these can be proved without the rest.
     public Hash hashWith(Hash otherRecords) {
-        return Sha256.of(
+        return NewForms.marked(Sha256.of(
                 "membership-records/2",
-                out -> out.put(otherRecords).put(cutOver).put(register.hash()));
+                out -> out.put(otherRecords).put(cutOver).put(register.hash())));
     }
 
     public AgentRecords with(AgentRegister grown) {

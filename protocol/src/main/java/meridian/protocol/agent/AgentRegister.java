@@ -31,6 +31,9 @@ public final class AgentRegister implements Writable {
     /// Of all entries together, so that a snapshot's manifest still fits in a message.
     public static final int MAX_BYTES = 2 << 20;
 
+    private static final int SPARE_ENTRIES = 4096;
+    private static final int SPARE_BYTES = 256 << 10;
+
     public static final AgentRegister EMPTY = new AgentRegister(List.of());
 
     private final List<AgentEntry> entries;
@@ -106,8 +109,11 @@ public final class AgentRegister implements Writable {
         return new AgentRegister(Stream.concat(entries.stream(), more.stream()).toList());
     }
 
-    public int sizeBytes() {
-        return sizeBytes;
+    /// Proposals must leave room for the banks that are admitted later.
+    public void requireRoomForAdmissions() {
+        require(
+                entries.size() <= MAX_ENTRIES - SPARE_ENTRIES && sizeBytes <= MAX_BYTES - SPARE_BYTES,
+                "the register of agents is full");
     }
 
     public Hash hash() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// What a gateway has proof of about agents.
 ///
 /// @param cutOver null until the ledger has switched. The register then holds only what the genesis says
-/// @param timeMillis the ledger time of the state that held this register, or 0 if only the genesis shows it
+/// @param timeMillis the latest ledger time at which this is known to have held, or 0 before any node has answered
 public record AgentView(AgentRegister register, @Nullable CutOver cutOver, long timeMillis) {
     /// What is known before any node has answered.
     public static AgentView of(Genesis genesis) {

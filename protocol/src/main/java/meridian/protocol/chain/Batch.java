@@ -32,8 +32,9 @@ public final class Batch implements Writable, BankOperations {
         this.hash = header.hashWith(signature);
     }
 
+    /// An opening of this release: see [BatchHeader#isEarlierOpening].
     public static Batch opening(SigningDomain domain, Signer signer, int bank, Hash previousOpening, Hash nonce) {
-        var header = BatchHeader.opening(bank, signer.key(), previousOpening, nonce);
+        var header = BatchHeader.opening(bank, signer.key(), previousOpening, BatchHeader.marked(nonce));
         return new Batch(header, domain.sign(signer, header), new byte[0]);
     }
 

@@ -13,6 +13,11 @@ import meridian.protocol.wire.Writer;
 /// operations, and a fresh nonce stands in place of their root.
 public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecessor, int count, Hash operationsRoot)
         implements Signable {
+    /// The letters `meridian` and `opening4`.
+    private static final long MARK_HIGH = 0x6d6572696469616eL;
+
+    private static final long MARK_LOW = 0x6f70656e696e6734L;
+
     public BatchHeader {
         MalformedException.require((sequence == 0) == (count == 0), "only an opening batch has no operations");
     }
@@ -23,6 +28,16 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
 
     public boolean isOpening() {
         return sequence == 0;
+    }
+
+    /// Whether a release before 4.0.0 made this opening. Its nonce was all random, and now ends in a mark that those
+    /// releases take for random too. Version 3 of the rules applies no opening without it.
+    public boolean isEarlierOpening() {
+        return isOpening() && (operationsRoot.c() != MARK_HIGH || operationsRoot.d() != MARK_LOW);
+    }
+
+    static Hash marked(Hash nonce) {
+        return new Hash(nonce.a() ^ nonce.c(), nonce.b() ^ nonce.d(), MARK_HIGH, MARK_LOW);
     }
 
     /// The hash that names the batch. It covers the signature, so that no relay can spoil one unnoticed.

@@ -1,6 +1,10 @@
 package meridian.protocol.message;
 
 import java.util.List;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentRecords;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
@@ -13,10 +17,13 @@ import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.ResultProof;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// A node's answer to the [Question] of the same name, with its proof against one commit. None of it is checked yet.
 public sealed interface Finding extends Writable {
@@ -32,7 +39,8 @@ public sealed interface Finding extends Writable {
             .with(
                     9,
                     EarlyBalance.class,
-                    in -> new EarlyBalance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)));
+                    in -> new EarlyBalance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)))
+            .with(10, Agents.class, Agents::read);
 
     record Head(BankProof proof) implements Finding {
         @Override
@@ -109,6 +117,36 @@ public sealed interface Finding extends Writable {
         @Override
         public void write(Writer out) {
             out.put(header);
+        }
+    }
+
+    /// The entries that the asker lacks, with the hashes of the rest of the membership state.
+    record Agents(CutOver cutOver, List<AgentEntry> added, Hash roster, Hash otherRecords, StateSummary summary)
+            implements Finding {
+        /// The whole register, or null unless the known one with the added entries is that of the commit.
+        public @Nullable AgentRecords provenBy(Commit commit, AgentRegister known) {
+            if (!summary.isIn(commit)) return null;
+            try {
+                var records = new AgentRecords(cutOver, known.with(added));
+                Hash membership = Roster.hashOfMembership(roster, records.hashWith(otherRecords));
+                return membership.equals(summary.membership()) ? records : null;
+            } catch (MalformedException _) {
+                return null;
+            }
+        }
+
+        static Agents read(Reader in) {
+            return new Agents(
+                    CutOver.read(in),
+                    in.list(AgentRegister.MAX_ENTRIES, AgentEntry::read),
+                    Hash.read(in),
+                    Hash.read(in),
+                    StateSummary.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(cutOver).list(added).put(roster).put(otherRecords).put(summary);
         }
     }
 

@@ -21,7 +21,8 @@ public sealed interface Question extends Writable {
             .with(6, Members.class, in -> new Members(in.u64()))
             .with(7, ResultAt.class, in -> new ResultAt(in.u64()))
             .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()))
-            .with(9, EarlyBalance.class, in -> new EarlyBalance(Balance.read(in)));
+            .with(9, EarlyBalance.class, in -> new EarlyBalance(Balance.read(in)))
+            .with(10, Agents.class, in -> new Agents(in.u64(), in.u32()));
 
     /// The bank's state, its chain head included.
     ///
@@ -101,6 +102,14 @@ public sealed interface Question extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(height);
+        }
+    }
+
+    /// The cut-over, and the register of agents after its first `knownEntries`. It is asked only after the switch.
+    record Agents(long minHeight, int knownEntries) implements Question {
+        @Override
+        public void write(Writer out) {
+            out.u64(minHeight).u32(knownEntries);
         }
     }
 

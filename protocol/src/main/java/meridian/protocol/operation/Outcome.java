@@ -37,7 +37,9 @@ public enum Outcome {
     /// A bank approved money for one of its own accounts.
     OWN_ACCOUNT,
     /// A hold would last longer than the ledger allows.
-    EXPIRY_TOO_FAR;
+    EXPIRY_TOO_FAR,
+    /// The consortium has suspended the payee's bank, which could not return the money. From version 3 of the rules.
+    PAYEE_BANK_SUSPENDED;
 
     private static final Outcome[] BY_CODE = values();
 

@@ -186,7 +186,11 @@ public final class Roster implements Writable {
     /// The hash of the whole membership state, of which the roster is one half. The state root covers it, so a
     /// roster can be proved without the other half.
     public Hash hashWith(Hash recordsHash) {
-        return Sha256.of("membership/1", out -> out.put(hash()).put(recordsHash));
+        return hashOfMembership(hash(), recordsHash);
+    }
+
+    public static Hash hashOfMembership(Hash roster, Hash records) {
+        return Sha256.of("membership/1", out -> out.put(roster).put(records));
     }
 
     public Hash hash() {

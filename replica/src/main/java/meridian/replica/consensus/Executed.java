@@ -7,9 +7,7 @@ import meridian.protocol.roster.Roster;
 import meridian.replica.pool.Heads;
 
 /// The last block that this node has executed, which everything in the tree builds on.
-public record Executed(long height, Hash block, long timeMillis, Heads heads, Roster roster) {
-    /// Whether a batch's key may pay, as of this block.
-    Predicate<Batch> keyInForce() {
-        return batch -> roster.mayPay(batch.bank(), batch.header().key());
-    }
-}
+///
+/// @param keyInForce whether a batch's key may pay, as of this block
+public record Executed(
+        long height, Hash block, long timeMillis, Heads heads, Roster roster, Predicate<Batch> keyInForce) {}

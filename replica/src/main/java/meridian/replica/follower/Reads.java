@@ -7,6 +7,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentRecords;
+import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.Mailbox;
 import meridian.protocol.flow.TokenBucket;
@@ -23,6 +26,7 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.Ledger;
+import meridian.replica.membership.MembershipState;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,9 @@ public final class Reads implements Part {
     /// For each bank, since a few bytes ask for a page of them.
     private static final int HANDOVERS_PER_SECOND = 16 * EpochChain.PAGE;
 
+    /// Likewise, of the register of agents.
+    private static final int AGENTS_PER_SECOND = 2 * AgentRegister.MAX_ENTRIES;
+
     private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final Duration HEIGHT_WAIT = Duration.ofMillis(100);
     private static final Duration CURRENCY_PAUSE = Duration.ofMillis(500);
@@ -49,6 +56,7 @@ public final class Reads implements Part {
     private final HistoryReads history;
     private final Mailbox<Integer> toExecution;
     private final Map<Integer, TokenBucket> handoversByBank = new ConcurrentHashMap<>();
+    private final Map<Integer, TokenBucket> agentsByBank = new ConcurrentHashMap<>();
     private final AtomicIntegerArray openQueries = new AtomicIntegerArray(Roster.MAX_BANKS);
     private volatile boolean wasCurrent;
 
@@ -117,7 +125,7 @@ public final class Reads implements Part {
             case Question.Feed feed -> feed.minHeight();
             case Question.BatchAt at -> at.height();
             case Question.HeaderAt at -> at.height();
-            case Question.Members _, Question.Chain _, Question.ResultAt _ -> 0;
+            case Question.Members _, Question.Agents _, Question.Chain _, Question.ResultAt _ -> 0;
         };
         return least == 0 ? Long.MAX_VALUE : least;
     }
@@ -141,6 +149,7 @@ public final class Reads implements Part {
                         asker,
                         minHeight,
                         at -> new Finding.Members(at.roster(), at.membership().recordsHash(), at.summary()));
+            case Question.Agents agents -> read(asker, agents.minHeight(), at -> agentsFor(bank, agents, at));
             case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
             case Question.Chain chain -> history.chain(asker, chain);
             case Question.BatchAt at -> {
@@ -152,16 +161,31 @@ public final class Reads implements Part {
         }
     }
 
+    /// Null before the switch, if the asker knows more than this state, or if its bank has asked for too much.
+    private @Nullable Finding agentsFor(int bank, Question.Agents question, Ledger at) {
+        MembershipState state = at.membership();
+        AgentRecords agents = state.agents();
+        if (agents == null) return null;
+        List<AgentEntry> all = agents.register().entries();
+        if (question.knownEntries() > all.size()) return null;
+        List<AgentEntry> added = all.subList(question.knownEntries(), all.size());
+        long nowNanos = follower.loop().nanoTime();
+        TokenBucket allowance = agentsByBank.computeIfAbsent(
+                bank, _ -> new TokenBucket(AGENTS_PER_SECOND, Duration.ofSeconds(1), nowNanos));
+        if (!allowance.tryTake(added.size(), nowNanos)) return null;
+        return new Finding.Agents(agents.cutOver(), added, state.rosterHash(), state.otherRecordsHash(), at.summary());
+    }
+
     private void read(
             Asker asker, Question.Balance question, boolean isExact, Function<List<AccountProof>, Finding> finding) {
         List<AccountId> accounts = question.accounts();
-        Function<Ledger, Finding> prove =
+        Function<Ledger, @Nullable Finding> prove =
                 at -> finding.apply(accounts.stream().map(at::proveAccount).toList());
         if (accounts.stream().anyMatch(account -> account.bank() != asker.bank())) asker.unavailable();
         else read(asker, accounts.size(), new ProofRead(asker, question.minHeight(), true, isExact, prove));
     }
 
-    private void read(Asker asker, long minHeight, Function<Ledger, Finding> prove) {
+    private void read(Asker asker, long minHeight, Function<Ledger, @Nullable Finding> prove) {
         read(asker, 1, new ProofRead(asker, minHeight, false, false, prove));
     }
 
@@ -173,13 +197,17 @@ public final class Reads implements Part {
     private static final class ProofRead implements StateRead {
         private final Asker asker;
         private final long minHeight;
-        private final Function<Ledger, Finding> prove;
+        private final Function<Ledger, @Nullable Finding> prove;
         private final boolean needsBalances;
         private final boolean isExact;
         private @Nullable Finding finding;
 
         ProofRead(
-                Asker asker, long minHeight, boolean needsBalances, boolean isExact, Function<Ledger, Finding> prove) {
+                Asker asker,
+                long minHeight,
+                boolean needsBalances,
+                boolean isExact,
+                Function<Ledger, @Nullable Finding> prove) {
             this.isExact = isExact;
             this.needsBalances = needsBalances;
             this.asker = asker;

@@ -48,6 +48,7 @@ final class BlockExecution {
     private final FeedEntries entries;
     /// Its steps have [#entries] and [#digests] to themselves, until [#seal].
     private final Handoff feeds;
+    private final MembershipState before;
     private final Law law;
 
     private final List<BlockResults.OfBatch> stored = new ArrayList<>();
@@ -64,7 +65,7 @@ final class BlockExecution {
         this.block = block;
         this.parallel = parallel;
         this.digests = digests;
-        MembershipState before = state.membership();
+        this.before = state.membership();
         this.law = new Law(
                 before.rules().at(block.height()),
                 before.guardsMoneyAt(block.height()),
@@ -132,10 +133,10 @@ final class BlockExecution {
         for (int bank = 0; bank < bankNames.leaves(); bank++) {
             Hash entries = entriesByBank.get(bank);
             if (entries == null) continue;
-            FeedHead before = (bank < banks.size() ? banks.get(bank) : BankState.NEW).feed();
-            FeedHead head = before.after(bank, block.height(), entries);
+            FeedHead last = (bank < banks.size() ? banks.get(bank) : BankState.NEW).feed();
+            FeedHead head = last.after(bank, block.height(), entries);
             extend.accept(bank, head);
-            extended.add(new FeedResults.Extended(bank, before));
+            extended.add(new FeedResults.Extended(bank, last));
             heads.add(head.hash());
         }
         var batchTree = new Merkle(leaves);
@@ -154,8 +155,8 @@ final class BlockExecution {
     private void applyOrSkip(Batch batch, long[] hints) {
         Roster roster = law.roster();
         BankState bank = roster.hasBank(batch.bank()) ? banks.get(batch.bank()) : BankState.NEW;
-        boolean inForce = roster.mayPay(batch.bank(), batch.header().key());
-        ChainHead head = inForce ? bank.head().after(batch) : null;
+        boolean inForce = before.admits(batch);
+        ChainHead head = inForce ? before.headOf(bank).after(batch) : null;
         if (head == null) {
             Verdict verdict = inForce ? Verdict.NOT_AT_HEAD : Verdict.KEY_NOT_IN_FORCE;
             note(batch, new BlockResults.OfBatch(verdict, bank.head().sequence(), bank.lastResult(), Outcomes.NONE));

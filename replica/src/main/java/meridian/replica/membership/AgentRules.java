@@ -1,7 +1,5 @@
 package meridian.replica.membership;
 
-import static meridian.protocol.wire.MalformedException.require;
-
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,11 +15,6 @@ import meridian.protocol.wire.MalformedException;
 /// What may be entered in the register of agents. No entry may give a date to another bank while a gateway can still
 /// settle that date by a register without the entry.
 final class AgentRules {
-    /// Proposals leave this much free, for the banks that are admitted later.
-    private static final int SPARE_ENTRIES = 4096;
-
-    private static final int SPARE_BYTES = 256 << 10;
-
     private AgentRules() {}
 
     static void register(Draft draft, Change.RegisterAgents change) {
@@ -43,10 +36,7 @@ final class AgentRules {
                 throw new MalformedException(key + " already has a bank, so it can move only from " + noticed + " on");
         }
         AgentRegister after = before.with(change.entries());
-        require(
-                after.entries().size() <= AgentRegister.MAX_ENTRIES - SPARE_ENTRIES
-                        && after.sizeBytes() <= AgentRegister.MAX_BYTES - SPARE_BYTES,
-                "the register of agents is full");
+        after.requireRoomForAdmissions();
         draft.agents = agents.with(after);
     }
 

@@ -8,6 +8,8 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 
 /// A lying leader can have any bytes ordered as an act, and a release refuses those that it cannot read. They must
 /// stay refused in its blocks once a later release can read them, or the replay would differ. Up to version 2 of the
@@ -32,8 +34,16 @@ final class KnownActs {
     static void requireKnown(Act act, int headerVersion, int rulesVersion) {
         int release = headerVersion == 1 && rulesVersion > 1 ? 2 : headerVersion;
         int first = firstVersionOf(act);
-        require(first != AFTER_THE_SWITCH, "that waits until the ledger has switched to version 3 of the rules");
+        require(first != AFTER_THE_SWITCH, "that needs version 3 of the rules: enact the switch first");
         require(first <= release, "the act is newer than its block");
+    }
+
+    static boolean isNewForm(Bytes act) {
+        try {
+            return firstVersionOf(Act.fromBytes(act)) == AFTER_THE_SWITCH;
+        } catch (MalformedException _) {
+            return false;
+        }
     }
 
     private static int firstVersionOf(Act act) {

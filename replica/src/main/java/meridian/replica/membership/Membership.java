@@ -169,6 +169,12 @@ public final class Membership implements Part {
         return now.state().refusalOf(act, later).isEmpty() && now.state().wouldEnact(act, next);
     }
 
+    /// See [MembershipState#firstHeightFor]. Any thread may ask.
+    public long firstHeightFor(Bytes act) {
+        Current now = current;
+        return now == null ? 0 : now.state().firstHeightFor(act);
+    }
+
     /// Offers an act to the members once, or says why it would be refused. Any thread may call it.
     public Optional<String> submit(Bytes act) {
         Optional<String> refusal = refusalOf(act);

@@ -8,7 +8,9 @@ import meridian.protocol.act.Moment;
 import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.CutOver;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -16,6 +18,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
+import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
@@ -33,6 +36,7 @@ public final class MembershipState implements Writable {
     private final @Nullable AgentRecords agents;
     private final Hash otherRecordsHash;
     private final Hash recordsHash;
+    private final Hash rosterHash;
     private final Hash hash;
 
     /// @param agents null exactly as long as the rules lack the new forms
@@ -43,7 +47,8 @@ public final class MembershipState implements Writable {
         this.agents = agents;
         this.otherRecordsHash = Sha256.of("membership-records/1", records);
         this.recordsHash = agents == null ? otherRecordsHash : agents.hashWith(otherRecordsHash);
-        this.hash = roster.hashWith(recordsHash);
+        this.rosterHash = roster.hash();
+        this.hash = Roster.hashOfMembership(rosterHash, recordsHash);
     }
 
     public static MembershipState of(Genesis genesis, SignatureScheme scheme) {
@@ -63,6 +68,27 @@ public final class MembershipState implements Writable {
     /// Whether the block at this height, on this state, is the first with the new forms.
     public boolean switchesAt(long height) {
         return !hasNewForms() && NewForms.holdUnder(rules().at(height));
+    }
+
+    /// Whether a batch's key is in force, and it is no opening of a gateway that the switch has shut out.
+    public boolean admits(Batch batch) {
+        return roster.mayPay(batch.bank(), batch.header().key())
+                && !(hasNewForms() && batch.header().isEarlierOpening());
+    }
+
+    /// Where a bank's next batch must apply. The switch closes every chain, since the state cannot tell which release
+    /// has opened it.
+    public ChainHead headOf(BankState bank) {
+        return agents != null && bank.lastResultHeight() <= agents.cutOver().height()
+                ? bank.head().closed()
+                : bank.head();
+    }
+
+    /// The lowest height at which the act may be ordered. One in a new form waits for a switch that is still to come,
+    /// so that the register of agents can take effect in the switch's own block.
+    public long firstHeightFor(Bytes act) {
+        boolean isPending = !hasNewForms() && NewForms.holdUnder(rules().version());
+        return isPending && KnownActs.isNewForm(act) ? rules().fromHeight() : 0;
     }
 
     /// Null until the state [#hasNewForms].
@@ -118,8 +144,11 @@ public final class MembershipState implements Writable {
                 : block.descent().proposer();
     }
 
-    /// Why a block at that moment would refuse the act, or nothing if it would take effect.
+    /// Why a block at that moment, or at the [#firstHeightFor] the act, would refuse it. Nothing if it would take
+    /// effect.
     public Optional<String> refusalOf(Bytes act, Moment now) {
+        Moment atSwitch = new Moment(firstHeightFor(act), now.timeMillis());
+        if (atSwitch.height() > 0) return switched(atSwitch).refusalOf(act, atSwitch);
         try {
             var _ = judged(draft(now, 1, 0), act, BlockHeader.LATEST_VERSION);
             return Optional.empty();
@@ -131,6 +160,8 @@ public final class MembershipState implements Writable {
     /// Whether a block at that moment would enact the act. It does all that execution will, and so has the JVM link
     /// that code beforehand: a process seldom sees two acts, and every bank waits while one ends an epoch.
     boolean wouldEnact(Bytes act, Moment now) {
+        Moment atSwitch = new Moment(firstHeightFor(act), now.timeMillis());
+        if (atSwitch.height() > 0) return switched(atSwitch).wouldEnact(act, atSwitch);
         MembershipState after = afterOrUnchanged(act, draft(now, 1, 0), BlockHeader.LATEST_VERSION);
         return !after.roster.equals(roster) || !after.hash.equals(hash);
     }
@@ -191,6 +222,15 @@ public final class MembershipState implements Writable {
     /// With the roster, this gives [#hash]: see [Roster#hashWith].
     public Hash recordsHash() {
         return recordsHash;
+    }
+
+    public Hash rosterHash() {
+        return rosterHash;
+    }
+
+    /// With the [#agents], this gives [#recordsHash].
+    public Hash otherRecordsHash() {
+        return otherRecordsHash;
     }
 
     public static MembershipState read(Reader in, SigningDomain domain) {

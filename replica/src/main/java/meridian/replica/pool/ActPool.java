@@ -13,17 +13,17 @@ public final class ActPool {
     private static final int MAX_ACTS = 64;
     private static final int MAX_PER_SENDER = 4;
 
-    /// An act, who first offered it, and since when it has waited.
-    public record Waiting(Bytes act, Peer sender, long sinceNanos) {}
+    /// An act, who first offered it, since when it has waited, and the lowest height at which it may be ordered.
+    public record Waiting(Bytes act, Peer sender, long sinceNanos, long firstHeight) {}
 
     private final Map<Bytes, Waiting> waiting = new LinkedHashMap<>();
 
-    public void add(Bytes act, Peer sender, long nowNanos) {
+    public void add(Bytes act, Peer sender, long nowNanos, long firstHeight) {
         long fromSender = waiting.values().stream()
                 .filter(other -> other.sender().equals(sender))
                 .count();
         if (waiting.size() < MAX_ACTS && fromSender < MAX_PER_SENDER) {
-            waiting.putIfAbsent(act, new Waiting(act, sender, nowNanos));
+            waiting.putIfAbsent(act, new Waiting(act, sender, nowNanos, firstHeight));
         }
     }
 

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
@@ -36,8 +36,8 @@ final class ActDesk {
     /// A full pool can take longer than the interval, so the next round waits for this one.
     private void revet() {
         for (ActPool.Waiting waiting : pool.waiting()) {
-            vet(waiting.act(), accepted -> {
-                if (!accepted) pool.remove(List.of(waiting.act()));
+            vet(waiting.act(), (accepted, firstHeight) -> {
+                if (!accepted || firstHeight > waiting.firstHeight()) pool.remove(List.of(waiting.act()));
             });
         }
         vetting.post(this::start);
@@ -45,16 +45,17 @@ final class ActDesk {
 
     void offer(Peer sender, Bytes act) {
         if (pool.waiting().stream().anyMatch(waiting -> waiting.act().equals(act)) || !busy.add(sender)) return;
-        vet(act, accepted -> {
-            if (accepted) pool.add(act, sender, loop.nanoTime());
+        vet(act, (accepted, firstHeight) -> {
+            if (accepted) pool.add(act, sender, loop.nanoTime(), firstHeight);
             loop.after(accepted ? Duration.ZERO : PAUSE_AFTER_REFUSAL, () -> busy.remove(sender));
         });
     }
 
-    private void vet(Bytes act, Consumer<Boolean> verdict) {
+    private void vet(Bytes act, BiConsumer<Boolean, Long> verdict) {
         vetting.post(() -> {
+            long firstHeight = execution.firstHeightFor(act);
             boolean accepted = execution.wouldAccept(act);
-            loop.post(() -> verdict.accept(accepted));
+            loop.post(() -> verdict.accept(accepted, firstHeight));
         });
     }
 }

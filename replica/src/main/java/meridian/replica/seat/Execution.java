@@ -30,4 +30,7 @@ public interface Execution {
 
     /// Whether execution would now enact it. This checks signatures, so it takes a while.
     boolean wouldAccept(Bytes act);
+
+    /// The lowest height of a block that could enact it.
+    long firstHeightFor(Bytes act);
 }

@@ -157,7 +157,10 @@ final class Proposer {
 
     private List<Bytes> affordableActs(Path base) {
         return Waste.affordable(
-                node.acts().waiting().stream().map(ActPool.Waiting::act).toList(),
+                node.acts().waiting().stream()
+                        .filter(waiting -> waiting.firstHeight() <= base.height() + 1)
+                        .map(ActPool.Waiting::act)
+                        .toList(),
                 base.acts(),
                 node.turns().spareBytes(seat.peer(seat.index())));
     }

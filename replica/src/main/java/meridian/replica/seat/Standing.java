@@ -7,12 +7,17 @@ import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.consensus.Executed;
+import meridian.replica.membership.MembershipState;
 import meridian.replica.pool.Heads;
 
 /// The ledger after a block, as far as ordering cares.
-public record Standing(Commit commit, List<BankState> banks, Roster roster) {
+public record Standing(Commit commit, List<BankState> banks, MembershipState membership) {
+    Roster roster() {
+        return membership.roster();
+    }
+
     List<ChainHead> heads() {
-        return banks.stream().map(BankState::head).toList();
+        return banks.stream().map(membership::headOf).toList();
     }
 
     long height() {
@@ -20,10 +25,11 @@ public record Standing(Commit commit, List<BankState> banks, Roster roster) {
     }
 
     boolean mayPay(Batch batch) {
-        return roster.mayPay(batch.bank(), batch.header().key());
+        return membership.admits(batch);
     }
 
     Executed asRoot() {
-        return new Executed(height(), commit.block(), commit.timeMillis(), new Heads(heads()), roster);
+        return new Executed(
+                height(), commit.block(), commit.timeMillis(), new Heads(heads()), roster(), membership::admits);
     }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class BlockTreeTest {
     private final Executed root =
-            new Executed(0, Hash.ZERO, 0, Batches.headsAfter(1, List.of()), Consortium.anyRoster());
+            new Executed(0, Hash.ZERO, 0, Batches.headsAfter(1, List.of()), Consortium.anyRoster(), _ -> true);
     private final BlockTree tree = new BlockTree(new BatchPool(), root, 2000);
     private final ChainEnd start = ChainEnd.ofEpoch(Batches.committee(4), Hash.ZERO);
 

@@ -7,6 +7,7 @@ import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,10 @@ public final class Chain {
     private final SigningDomain domain;
     private final Ledger ledger;
     private final ReferenceLedger model;
+    /// The banks that have not opened since the switch to version 3 of the rules.
+    private final Set<Integer> closed = new HashSet<>();
+
+    private boolean hasSwitched;
     private final BiConsumer<Integer, Placement> placed;
     private final List<Commit> commits = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
@@ -60,6 +65,7 @@ public final class Chain {
     Chain(SigningDomain domain, Ledger ledger, Map<AccountId, Long> opening, BiConsumer<Integer, Placement> placed) {
         this.domain = domain;
         this.ledger = ledger;
+        this.hasSwitched = membership().rules().at(0) >= 3;
         this.model = new ReferenceLedger(opening, roster(), membership().rules().at(1), domain);
         this.placed = placed;
         commits.add(ledger.commit());
@@ -158,6 +164,10 @@ public final class Chain {
         List<Outcome> actual = outcomesOf(executed);
         RIGHT_RESULTS.require(actual.equals(expected), () -> block + " gave " + actual + ", not " + expected);
         compareState(named);
+        if (!hasSwitched && membership().rules().at(block.height()) >= 3) {
+            hasSwitched = true;
+            closed.addAll(heads.keySet());
+        }
         if (!block.header().acts().isEmpty()) noteActs(before);
     }
 
@@ -177,6 +187,8 @@ public final class Chain {
         boolean opens = batch.header().sequence() == 0;
         boolean follows = batch.header().predecessor().equals(opens ? head.opening : head.last)
                 && (opens || (head.batches > 0 && batch.header().sequence() == head.batches + 1));
+        if (hasSwitched && (opens ? batch.header().isEarlierOpening() : closed.contains(batch.bank()))) return false;
+        if (follows) closed.remove(batch.bank());
         if (follows)
             heads.put(batch.bank(), new Head(head.batches + 1, batch.hash(), opens ? batch.hash() : head.opening));
         return follows;

@@ -248,7 +248,7 @@ public final class Checker implements Wiretap {
 
     private void extend(Block block) {
         chain.extend(block);
-        if (block.header().acts().isEmpty()) return;
+        if (block.header().acts().isEmpty() && !chain.commitAt(block.height()).endsEpoch()) return;
         for (Node node : chain.roster().nodes()) {
             NO_HONEST_OFFENCE.require(!node.convicted() || !trusts(node.name()), () -> node.name() + " is convicted");
         }

@@ -58,12 +58,14 @@ public final class ReferenceLedger {
     private Roster roster;
     private boolean isFirstVersion;
     private boolean guardsMoney;
+    private boolean barsSuspendedPayees;
     private long day = 1;
 
     public ReferenceLedger(Map<AccountId, Long> opening, Roster roster, int rulesVersion, SigningDomain domain) {
         this.roster = roster;
         this.isFirstVersion = rulesVersion == 1;
         this.guardsMoney = !isFirstVersion;
+        this.barsSuspendedPayees = rulesVersion >= 3;
         this.domain = domain;
         balances.putAll(opening);
         opening.keySet().forEach(account -> statuses.put(account, Status.OPEN));
@@ -74,6 +76,7 @@ public final class ReferenceLedger {
         roster = state.roster();
         isFirstVersion = state.rules().at(height) == 1;
         guardsMoney = state.guardsMoneyAt(height);
+        barsSuspendedPayees = state.rules().at(height) >= 3;
     }
 
     /// The outcomes of one applied batch, in a block of that time.
@@ -295,7 +298,9 @@ public final class ReferenceLedger {
     }
 
     private Optional<Outcome> cannotBePaid(AccountId account) {
-        return byStatus(account, Outcome.UNKNOWN_PAYEE, Outcome.PAYEE_CLOSED, Outcome.PAYEE_FROZEN);
+        return byStatus(account, Outcome.UNKNOWN_PAYEE, Outcome.PAYEE_CLOSED, Outcome.PAYEE_FROZEN)
+                .or(() -> when(
+                        barsSuspendedPayees && roster.bank(account.bank()).suspended(), Outcome.PAYEE_BANK_SUSPENDED));
     }
 
     private Optional<Outcome> byStatus(AccountId account, Outcome unknown, Outcome closed, Outcome frozen) {

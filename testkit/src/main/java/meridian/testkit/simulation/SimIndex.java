@@ -66,6 +66,11 @@ final class SimIndex implements GatewayStore {
     }
 
     @Override
+    public void markSwitched() {
+        // No earlier release ever opens this disk.
+    }
+
+    @Override
     public Marker marker() {
         return additions.isEmpty() ? Marker.START : additions.getLast().marker();
     }

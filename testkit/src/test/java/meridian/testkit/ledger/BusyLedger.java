@@ -44,6 +44,7 @@ final class BusyLedger {
     private final long seed;
     private final SplittableRandom random;
     private final RandomOperations traffic;
+    private int payingBanks = BANKS;
 
     BusyLedger(long seed) {
         this(Genesis.LATEST_RULES, seed);
@@ -74,13 +75,29 @@ final class BusyLedger {
     }
 
     BusyLedger run(int blockCount) {
-        for (int i = 0; i < blockCount; i++) step();
+        for (int i = 0; i < blockCount; i++) {
+            if (step().commit().endsEpoch()) reopen();
+        }
         return this;
+    }
+
+    /// The switch to version 3 has closed every chain.
+    private void reopen() {
+        blocks.add(
+                bench.execute(IntStream.range(0, BANKS).mapToObj(bench::opening).toList()));
+        model.endBlock(bench.timeMs());
     }
 
     /// Has the banks switch to the latest rules a few blocks from now.
     BusyLedger switchRules() {
         blocks.add(bench.govern(new Change.SwitchRules(Genesis.LATEST_RULES, ledger().height() + 3)));
+        model.endBlock(bench.timeMs());
+        return this;
+    }
+
+    /// The last bank sends nothing from now on, and the others go on naming its accounts.
+    BusyLedger suspendLastBank() {
+        blocks.add(bench.govern(new Change.SuspendBank(ledger().roster().nameOfBank(--payingBanks), true)));
         model.endBlock(bench.timeMs());
         return this;
     }
@@ -118,7 +135,7 @@ final class BusyLedger {
     }
 
     private Batch batch() {
-        int bank = random.nextInt(BANKS);
+        int bank = random.nextInt(payingBanks);
         if (random.nextInt(30) == 0) return bench.opening(bank);
         var operations = new ArrayList<Operation>();
         int size = 1 + random.nextInt(random.nextInt(10) == 0 ? 120 : 12);

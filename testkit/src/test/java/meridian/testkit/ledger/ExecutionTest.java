@@ -50,6 +50,7 @@ class ExecutionTest {
             var busy = seed % 3 == 0
                     ? new BusyLedger(1, seed).run(100).switchRules().run(100)
                     : new BusyLedger(seed).run(200);
+            if (seed % 2 == 0) busy.suspendLastBank().run(40);
             seen.addAll(busy.outcomesSeen);
             for (int bank = 0; bank <= BusyLedger.BANKS; bank++) {
                 for (long number = -2; number < 6 * BusyLedger.ACCOUNTS_PER_BANK; number++) {
@@ -62,6 +63,13 @@ class ExecutionTest {
         }
         // The traffic never repeats an id, which is what the one outcome left takes.
         assertEquals(EnumSet.complementOf(EnumSet.of(Outcome.HOLD_EXISTS)), seen);
+    }
+
+    @Test
+    void underVersion2ASuspendedBankIsStillCreditedAsItWasThen() {
+        var busy = new BusyLedger(2, 1).suspendLastBank().run(100);
+
+        assertFalse(busy.outcomesSeen.contains(Outcome.PAYEE_BANK_SUSPENDED));
     }
 
     @Test

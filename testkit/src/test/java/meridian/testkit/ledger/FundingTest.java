@@ -134,7 +134,7 @@ class FundingTest {
     void approvalsFromBeforeTheSwitchDoNotCountAfterIt() {
         bench = ledger(1, 30, Parameters.defaults());
         for (int bank = 0; bank < 30; bank++) assertEquals(Outcome.APPLIED, bench.run(bank, approval()));
-        bench.switchRules();
+        bench.switchRules(2);
         assertEquals(Outcome.NOT_APPROVED, issue());
         approve(0, 11);
         assertEquals(Outcome.APPLIED, issue());

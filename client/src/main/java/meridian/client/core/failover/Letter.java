@@ -26,6 +26,13 @@ import org.jspecify.annotations.Nullable;
 ///     since one of them may still believe what was voided
 public record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.Frame frame, long restartHeight)
         implements Signable {
+    /// Where a spare's count begins. Before release 4.0.0 it was 0, and any release takes either.
+    static final long FIRST_SERIAL = 1L << 62;
+
+    public boolean isOfEarlierSpare() {
+        return serial < FIRST_SERIAL;
+    }
+
     public enum Kind {
         /// From the spare, through one member.
         FORWARD,

@@ -65,7 +65,7 @@ public final class Spare {
     private long lineNumber;
     private @Nullable Line line;
     private Peer.@Nullable Node route;
-    private long serial;
+    private long serial = Letter.FIRST_SERIAL;
     private long echoed;
     private long lastProbe;
     private boolean isRouteOpen;

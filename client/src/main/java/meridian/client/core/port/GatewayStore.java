@@ -20,6 +20,9 @@ public interface GatewayStore {
     /// How far the index reached when the store was opened.
     Marker marker();
 
+    /// Marks the folder, in the background, as that of a ledger which has switched. Earlier releases then keep out.
+    void markSwitched();
+
     /// The first record of an id, seeing every addition whose future has completed.
     ///
     /// @param attempt holds at `[start, end)` the packed operation to compare with the recorded one

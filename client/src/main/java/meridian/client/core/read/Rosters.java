@@ -3,6 +3,7 @@ package meridian.client.core.read;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps the roster proven and current: until a node has proven one in this life, it is the founding one.
@@ -44,8 +46,10 @@ public final class Rosters {
     private final Queries queries;
     private final Reads reads;
     private final Tenure tenure;
+    private final Agents agents;
     private final Consumer<Roster> changed;
     private @Nullable Hash membership;
+    private Hash records = Hash.ZERO;
     private long provenHeight;
     private boolean polling;
     private boolean looking;
@@ -63,6 +67,7 @@ public final class Rosters {
             Queries queries,
             Reads reads,
             Tenure tenure,
+            Agents agents,
             Consumer<Roster> changed) {
         this.bank = environment.bank();
         this.loop = environment.loop();
@@ -72,6 +77,7 @@ public final class Rosters {
         this.queries = queries;
         this.reads = reads;
         this.tenure = tenure;
+        this.agents = agents;
         this.changed = changed;
         founding = environment.genesis().roster();
         current = founding;
@@ -99,9 +105,10 @@ public final class Rosters {
         current = founding;
         membership = null;
         provenHeight = 0;
+        agents.restarted();
     }
 
-    /// A roster that is no older than this call.
+    /// A roster that is no older than this call, by when the [Agents] are no older either.
     public CompletableFuture<Roster> confirm(long deadlineNanos) {
         return floor.confirm(deadlineNanos)
                 .thenCompose(height -> look(height, deadlineNanos))
@@ -193,23 +200,37 @@ public final class Rosters {
     }
 
     private CompletableFuture<Roster> refreshIfChanged(Reads.Head head) {
-        if (head.proof().summary().membership().equals(membership)) return CompletableFuture.completedFuture(current);
-        return refresh(0, loop.nanoTime() + TIMEOUT_NANOS);
+        long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
+        Hash state = head.proof().summary().membership();
+        CompletableFuture<Commit> proven = state.equals(membership)
+                ? CompletableFuture.completedFuture(head.anchor().commit())
+                : prove(0, deadlineNanos);
+        return proven.thenCompose(commit -> followAgents(commit, deadlineNanos)).thenApply(_ -> current);
+    }
+
+    /// @param commit one whose membership state is that of the present roster
+    private CompletableFuture<Void> followAgents(Commit commit, long deadlineNanos) {
+        return agents.follow(Objects.requireNonNull(membership), records, commit, route(), deadlineNanos);
     }
 
     private CompletableFuture<Roster> refresh(long minHeight, long deadlineNanos) {
+        return prove(minHeight, deadlineNanos).thenApply(_ -> current);
+    }
+
+    private CompletableFuture<Commit> prove(long minHeight, long deadlineNanos) {
         long least = Math.max(minHeight, certificates.height());
         return queries.ask(new Question.Members(least), route(), deadlineNanos, (finding, anchor) -> {
-            if (!(finding instanceof Finding.Members(var found, var records, var summary))) return null;
+            if (!(finding instanceof Finding.Members(var found, var itsRecords, var summary))) return null;
             long height = anchor.commit().height();
             boolean proves =
-                    summary.isIn(anchor.commit()) && summary.membership().equals(found.hashWith(records));
+                    summary.isIn(anchor.commit()) && summary.membership().equals(found.hashWith(itsRecords));
             if (!proves || height < Math.max(least, provenHeight)) return null;
             provenHeight = height;
             certificates.trust(found, height);
             membership = summary.membership();
+            records = itsRecords;
             adopt(found);
-            return found;
+            return anchor.commit();
         });
     }
 

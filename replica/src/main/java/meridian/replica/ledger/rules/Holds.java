@@ -64,7 +64,7 @@ final class Holds {
                 operation.deadlineMs());
         long payer = accounts.find(hold.fromKey());
         long payee = accounts.find(hold.toKey());
-        Outcome outcome = transfers.check(operation, payer, payee, law.timeMs());
+        Outcome outcome = transfers.check(operation, payer, payee, law);
         if (outcome != Outcome.APPLIED) return outcome;
         if (open.get(hold.key()) != null) return Outcome.HOLD_EXISTS;
         if (hold.expiresMs() > latestExpiry(law)) return Outcome.EXPIRY_TOO_FAR;

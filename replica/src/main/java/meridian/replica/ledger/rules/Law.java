@@ -2,6 +2,8 @@ package meridian.replica.ledger.rules;
 
 import java.util.function.IntPredicate;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.NewForms;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
@@ -15,6 +17,12 @@ public record Law(int version, boolean guardsMoney, Roster roster, SigningDomain
     /// Version 1 is kept exactly, since history is replayed under it.
     boolean isFirstVersion() {
         return version == 1;
+    }
+
+    /// Whether a credit to this account, which exists, is declined for its bank's sake.
+    boolean barsCreditsTo(long accountKey) {
+        return version >= NewForms.RULES
+                && roster.bank(AccountId.bankOf(accountKey)).suspended();
     }
 
     long get(Parameter parameter) {

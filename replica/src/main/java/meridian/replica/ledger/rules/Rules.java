@@ -94,7 +94,6 @@ public final class Rules {
     /// Applies a batch that is at the head of its bank's chain.
     public Outcomes apply(Batch batch, long[] hints, Law law) {
         allowances.countLogBytes(batch.bank(), batch.sizeBytes(), law);
-        long timeMs = law.timeMs();
         var outcomes = new byte[batch.count()];
         var operation = new OperationCursor(batch.bank(), batch.operations());
         int prefetched = 0;
@@ -104,7 +103,7 @@ public final class Rules {
                 balances.prefetch(hints, 2 * position, 2 * prefetched);
             }
             if (operation.linked()) {
-                position = transfers.applyLinked(operation, timeMs, outcomes, position);
+                position = transfers.applyLinked(operation, law, outcomes, position);
             } else {
                 outcomes[position] = apply(operation, hints[2 * position], hints[2 * position + 1], law)
                         .code();
@@ -164,7 +163,7 @@ public final class Rules {
     private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Law law) {
         long timeMs = law.timeMs();
         return switch (operation.kind()) {
-            case TRANSFER -> transfers.apply(operation, ownHint, otherHint, timeMs);
+            case TRANSFER -> transfers.apply(operation, ownHint, otherHint, law);
             case CANCEL -> Outcome.CANCELLED;
             case OPEN -> accounts.open(operation.accountKey(), law);
             case FREEZE -> accounts.setFrozen(operation.accountKey(), true);

@@ -18,19 +18,20 @@ final class Transfers {
     }
 
     /// The checks that a transfer and a hold share, in the order that decides a decline's reason.
-    Outcome check(OperationCursor operation, long payer, long payee, long timeMs) {
+    Outcome check(OperationCursor operation, long payer, long payee, Law law) {
         if (operation.amount() <= 0) return Outcome.INVALID_AMOUNT;
-        if (operation.deadlineMs() < timeMs) return Outcome.DEADLINE_PASSED;
+        if (operation.deadlineMs() < law.timeMs()) return Outcome.DEADLINE_PASSED;
         Outcome parties = accounts.asParties(payer, payee);
         if (parties != Outcome.APPLIED) return parties;
+        if (law.barsCreditsTo(operation.counterpartyKey())) return Outcome.PAYEE_BANK_SUSPENDED;
         boolean covered = operation.amount() <= accounts.available(payer, operation.accountKey());
         return covered ? Outcome.APPLIED : Outcome.INSUFFICIENT_FUNDS;
     }
 
-    Outcome apply(OperationCursor transfer, long payerHint, long payeeHint, long timeMs) {
+    Outcome apply(OperationCursor transfer, long payerHint, long payeeHint, Law law) {
         long payer = accounts.find(transfer.accountKey(), payerHint);
         long payee = accounts.find(transfer.counterpartyKey(), payeeHint);
-        Outcome outcome = check(transfer, payer, payee, timeMs);
+        Outcome outcome = check(transfer, payer, payee, law);
         if (outcome == Outcome.APPLIED) {
             accounts.post(payer, -transfer.amount());
             accounts.post(payee, transfer.amount());
@@ -42,12 +43,12 @@ final class Transfers {
     /// The first transfer to be declined gets its own reason.
     ///
     /// @return the position after the group's last outcome
-    int applyLinked(OperationCursor transfer, long timeMs, byte[] outcomes, int first) {
+    int applyLinked(OperationCursor transfer, Law law, byte[] outcomes, int first) {
         int[] starts = startsOfGroup(transfer);
         int mark = postings.mark();
         Arrays.fill(outcomes, first, first + starts.length, Outcome.APPLIED.code());
         for (int i = 0; i < starts.length; i++) {
-            Outcome outcome = apply(at(transfer, starts[i]), NO_SLOT, NO_SLOT, timeMs);
+            Outcome outcome = apply(at(transfer, starts[i]), NO_SLOT, NO_SLOT, law);
             if (outcome == Outcome.APPLIED) continue;
             for (int applied = i - 1; applied >= 0; applied--) undo(at(transfer, starts[applied]));
             postings.rewind(mark);

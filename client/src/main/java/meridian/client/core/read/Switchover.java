@@ -1,0 +1,69 @@
+package meridian.client.core.read;
+
+import java.util.Set;
+import meridian.client.GatewayState;
+import meridian.client.core.failover.Letter;
+import meridian.client.core.port.GatewayStore.Marker;
+import meridian.client.core.trust.Certificates;
+import meridian.client.core.write.Tenure;
+import meridian.protocol.agent.CutOver;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/// A gateway's part in the switch to version 3 of the rules, which closes every bank's chain. Only this release can
+/// open
+/// one again, so an earlier one pays nothing more. Nor may it by way of this one.
+public final class Switchover {
+    private final Certificates certificates;
+    private final Tenure tenure;
+    private final Rosters rosters;
+    private final Agents agents;
+    /// This gateway's last opening that is known to be closed by the switch, whenever that comes.
+    private @Nullable Hash earlyOpening;
+
+    public Switchover(Certificates certificates, Tenure tenure, Rosters rosters, Agents agents) {
+        this.certificates = certificates;
+        this.tenure = tenure;
+        this.rosters = rosters;
+        this.agents = agents;
+    }
+
+    /// An epoch that ends with no change of members is almost surely the switch, so a writer opens at once, and does
+    /// not
+    /// wait three round trips for the proof. A wrong guess costs one opening. It also puts it ahead of its spares.
+    public void committeeChanged(Committee previous, Committee next) {
+        if (agents.view().cutOver() != null) return;
+        boolean isSame = Set.copyOf(previous.members()).equals(Set.copyOf(next.members()));
+        if (isSame && tenure.state() == GatewayState.WRITING) reopenIfClosedAt(next.firstHeight() - 1);
+        rosters.poll();
+    }
+
+    public void review() {
+        CutOver cutOver = agents.view().cutOver();
+        if (cutOver != null) reopenIfClosedAt(cutOver.height());
+        // A spare is told of no blocks, and an earlier release's writer would go on replying while its callers wait.
+        else if (tenure.seeksWriter() && tenure.writes().callers().operations() > 0) rosters.poll();
+    }
+
+    /// Whether the writer may act on a spare's letter. What an earlier release forwards is signed only under an opening
+    /// from before the switch.
+    public boolean admits(Letter letter) {
+        if (!letter.isOfEarlierSpare()) return true;
+        // The switch ends an epoch, and the opening was applied in this one at the latest.
+        long beforeEpoch = certificates.epochs().current().firstHeight() - 1;
+        if (tenure.state() == GatewayState.WRITING && agents.isBeforeSwitch(beforeEpoch))
+            earlyOpening = tenure.opening();
+        return letter.opening().equals(earlyOpening);
+    }
+
+    private void reopenIfClosedAt(long height) {
+        Marker last = tenure.chain().marker();
+        boolean isClosed = last.head().sequence() > 0
+                && last.height() <= height
+                && last.head().opening().equals(tenure.chain().lastOpening());
+        boolean isOpeningAlready = tenure.opening() != null && tenure.state() != GatewayState.WRITING;
+        if (isClosed && !isOpeningAlready && tenure.isLive())
+            tenure.succeed(last.head().opening());
+    }
+}
