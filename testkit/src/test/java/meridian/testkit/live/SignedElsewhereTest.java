@@ -12,9 +12,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
-import meridian.cli.cluster.Cluster;
-import meridian.cli.cluster.ClusterFile;
-import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.json.Json;
 import meridian.testkit.live.Launcher.Result;
 import meridian.transport.process.KeyFile;
@@ -45,7 +42,7 @@ class SignedElsewhereTest {
 
     @Test
     void aBankWhoseNodeIsDownSeesTheLedgerRunAndReplacesAKeyThatStillPays() throws Exception {
-        Path bank = folderOf("B04");
+        Path bank = OwnFolder.of(ledger.files(), "B04", root);
         String stolen = keyIn(bank.resolve("banks/B04/payment.key"));
         ledger.run("down core-4").succeeded();
         try {
@@ -142,21 +139,6 @@ class SignedElsewhereTest {
         var arguments = new ArrayList<Object>(List.of(words.split(" ", -1)));
         arguments.addAll(List.of("--dir", folder));
         return Launcher.run(arguments.toArray());
-    }
-
-    /// As the bank would have it after a ceremony, with only its own processes.
-    private Path folderOf(String bank) throws Exception {
-        Path folder = Files.createDirectory(root.resolve(bank));
-        ClusterFile own = ledger.files().file().withGateways(ledger.files().gatewaysOf(bank), List.of());
-        for (Entry node : own.nodes()) {
-            if (!node.bank().equals(bank)) own = own.withoutNode(node);
-        }
-        var cluster = new Cluster(folder, own);
-        var names = Stream.concat(
-                Stream.of("genesis.json", "banks"), cluster.processes().stream().map(Entry::name));
-        for (String name : names.toList()) Files.createSymbolicLink(folder.resolve(name), fileOf(name));
-        cluster.save();
-        return folder;
     }
 
     private Path fileOf(String name) {
