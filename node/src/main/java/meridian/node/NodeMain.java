@@ -10,11 +10,12 @@ import meridian.replica.follower.Departure;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
 import meridian.server.process.OwnClasses;
+import meridian.server.process.PlannedStop;
 import meridian.server.process.Preload;
 import meridian.server.process.SettingsFile;
 import meridian.transport.process.Fatal;
 
-/// Runs a node of any role until it is killed, or until it must stop.
+/// Runs a node of any role until it is stopped, or until it must stop.
 public final class NodeMain {
     private static final System.Logger LOG = System.getLogger(NodeMain.class.getName());
 
@@ -52,8 +53,10 @@ public final class NodeMain {
             if (cause.equals(Departure.CAUSE)) departed.complete(null);
             else Fatal.stop(cause);
         });
+        PlannedStop.does(() -> node.leave().join());
         var _ = departed.thenRun(() -> Thread.ofPlatform().name("departure").start(() -> {
             LOG.log(Level.WARNING, "starting again: " + Departure.CAUSE);
+            PlannedStop.does(() -> {});
             node.close();
             start(settings, genesis, ports);
         }));

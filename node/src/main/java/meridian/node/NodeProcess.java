@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.node.hashing.VectorHashing;
 import meridian.node.http.Access;
@@ -51,6 +53,8 @@ public final class NodeProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(NodeProcess.class.getName());
     private static final HttpLimits LIMITS = new HttpLimits(4 << 20, 16 << 20, 256, 60_000);
 
+    private static final Duration LAST_CALLS = Duration.ofSeconds(1);
+
     /// Their tasks wait for an object store, or grow with the history, so a long one is no sign of a fault.
     private static final Set<String> UNHURRIED_LOOPS =
             Set.of("snapshot", "sealing", "custody", "old-blocks", "history", "audit");
@@ -59,6 +63,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
+    private Supplier<CompletableFuture<Void>> leaving = () -> CompletableFuture.completedFuture(null);
 
     private NodeProcess(NodeSettings settings, Genesis genesis) {
         this.settings = settings;
@@ -114,7 +119,13 @@ public final class NodeProcess implements AutoCloseable {
         var metrics = new NodeMetrics(new Metrics(settings.data()), monitor, platform, disk.files(), network);
         var routes = NodeApi.routes(access, replica, monitor, metrics);
         Liveness.addTo(routes, () -> stills(platform));
-        resources.add(new HttpServer(resources.add(new IoThreads("http", 1)), settings.http(), LIMITS, routes));
+        var http =
+                resources.add(new HttpServer(resources.add(new IoThreads("http", 1)), settings.http(), LIMITS, routes));
+        leaving = () -> {
+            var free = new CompletableFuture<Void>();
+            replica.leave(() -> free.complete(null));
+            return CompletableFuture.allOf(free, http.drain(LAST_CALLS));
+        };
         LOG.log(
                 Level.INFO,
                 "listening on " + listenAddress() + ", with HTTP on "
@@ -177,6 +188,12 @@ public final class NodeProcess implements AutoCloseable {
         } catch (MalformedException e) {
             throw new StartupException("bad_opening_balances", file + ": " + e.getMessage());
         }
+    }
+
+    /// Begins a planned stop: it finishes its HTTP calls, and a member passes on its turn. The result completes once
+    /// nobody would wait for this node, which a stuck member never reaches.
+    public CompletableFuture<Void> leave() {
+        return leaving.get();
     }
 
     @Override

@@ -133,6 +133,11 @@ public final class Replica implements Part {
         return abstention.holds();
     }
 
+    /// See [Ordering#leave].
+    public void leave(Runnable whenFree) {
+        ordering.leave(whenFree);
+    }
+
     public Follower follower() {
         return follower;
     }

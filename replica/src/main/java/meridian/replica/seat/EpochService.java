@@ -148,6 +148,10 @@ final class EpochService {
         tree.standAside(aside);
     }
 
+    boolean mayLeave() {
+        return heartbeats.mayLeave(watch.hasTurn());
+    }
+
     boolean isFarBehind() {
         return tree.isFarBehind();
     }

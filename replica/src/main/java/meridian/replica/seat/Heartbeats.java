@@ -105,6 +105,7 @@ final class Heartbeats {
             boolean isJustBack =
                     asideNanos != null && nowNanos - asideNanos < node.timing().nanos(Span.TURN);
             return !canLead()
+                    || node.leaving().hasBegun()
                     || isJustBack
                     || trails
                     || !hearsAQuorum()
@@ -149,14 +150,25 @@ final class Heartbeats {
     }
 
     /// Who proposes after the block that this node is about to. It gives way early if a quorum would rather have
-    /// another.
+    /// another, and at once if it is leaving.
     int nextProposer() {
         int self = seat.index();
         long nowNanos = seat.now();
         boolean usedUp = node.turns().isUsedUp(seat.peer(self));
+        if (node.leaving().hasBegun()) {
+            int heir = turns.successor(self, consensus.view(), this::couldLead, nowNanos);
+            if (couldLead(heir)) return heir;
+        }
         if (!usedUp && !(node.turns().isUnderWay(seat.peer(self)) && turns.isSkipped(self, nowNanos))) return self;
         int successor = turns.successor(self, consensus.view(), this::couldLead, nowNanos);
         return usedUp || !turns.isSkipped(successor, nowNanos) ? successor : self;
+    }
+
+    /// Whether a member that is leaving may go. Without a quorum there is nobody to keep waiting.
+    boolean mayLeave(boolean hasTurn) {
+        long nowNanos = seat.now();
+        boolean isFree = !hasTurn && !leavesTooFewVoters() && turns.isSkipped(seat.index(), nowNanos);
+        return !hearsAQuorum() || node.leaving().isOver(isFree, node.timeouts().roundTripNanos(), nowNanos);
     }
 
     /// Whether some member cannot lead in this view, and so perhaps cannot vote in it either.
@@ -173,11 +185,22 @@ final class Heartbeats {
 
     /// Whether one member needs another view while another is gone, so that no certificate takes three trips.
     boolean isAVoteMissed() {
-        return latest().values().stream()
-                        .anyMatch(
-                                heartbeat -> heartbeat.view() == consensus.view() && heartbeat.doubt() == Doubt.EXPIRED)
+        return othersNeedingAnotherView() > 0
                 && IntStream.range(0, seat.committee().size())
                         .anyMatch(member -> member != seat.index() && member != consensus.leader() && isGone(member));
+    }
+
+    /// Whether this node is leaving, and the rest could form a quorum only in another view, as after a restart of f.
+    /// That view is quicker to open while this node is there.
+    boolean leavesTooFewVoters() {
+        return node.leaving().hasBegun()
+                && othersNeedingAnotherView() >= Math.max(1, seat.committee().faults());
+    }
+
+    private long othersNeedingAnotherView() {
+        return latest().values().stream()
+                .filter(heartbeat -> heartbeat.view() == consensus.view() && heartbeat.doubt() == Doubt.EXPIRED)
+                .count();
     }
 
     private boolean hasLostTheChain() {

@@ -320,12 +320,18 @@ final class LeaderWatch {
     /// A member's word that it is left out may be a lie, so only an old view ends on that alone.
     private boolean hasExpired(long ageNanos) {
         return heartbeats.needsAnotherView()
+                || heartbeats.leavesTooFewVoters()
                 || (ageNanos > node.timing().nanos(Span.TURN) && heartbeats.isAVoteMissed())
                 || (ageNanos > node.timing().nanos(Span.VIEW) && heartbeats.isAnyLeftOut());
     }
 
     private @Nullable Fault standingFault(long nowNanos) {
         return fault != null && nowNanos - fault.foundNanos() < node.timing().nanos(Span.TURN) ? fault : null;
+    }
+
+    /// Whether this node leads, or the block that ended its turn is not final yet.
+    boolean hasTurn() {
+        return consensus.leader() == seat.index() || timed == seat.index();
     }
 
     private boolean isLeader() {

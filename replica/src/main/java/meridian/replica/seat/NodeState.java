@@ -8,6 +8,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Doubt;
 import meridian.replica.flow.Load;
 import meridian.replica.flow.LogShares;
+import meridian.replica.liveness.Leaving;
 import meridian.replica.liveness.PeerHealth;
 import meridian.replica.liveness.Silence;
 import meridian.replica.liveness.Timeouts;
@@ -33,6 +34,7 @@ record NodeState(
         Silence silence,
         PeerHealth health,
         TurnAccounts turns,
+        Leaving leaving,
         Set<PublicKey> cheats,
         Map<Doubt, Long> viewChanges,
         Stopwatch stopwatch) {
@@ -50,6 +52,7 @@ record NodeState(
                 new Silence(timing),
                 new PeerHealth(timing),
                 new TurnAccounts(timing),
+                new Leaving(timing),
                 new HashSet<>(),
                 new EnumMap<>(Doubt.class),
                 new Stopwatch());

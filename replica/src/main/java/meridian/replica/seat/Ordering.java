@@ -245,6 +245,15 @@ public final class Ordering implements Part {
         });
     }
 
+    /// Prepares a planned stop, and runs `whenFree` once that would end no view. It goes on voting.
+    public void leave(Runnable whenFree) {
+        loop.post(() -> {
+            node.leaving().begin();
+            if (service == null || service.mayLeave()) whenFree.run();
+            else loop.after(node.timing().nanos(Span.TICK), () -> leave(whenFree));
+        });
+    }
+
     /// Gives `taker` the last COMMIT in the signing record, or null, on the ordering loop.
     public void withLastCommit(Consumer<@Nullable Commit> taker) {
         loop.post(() -> {

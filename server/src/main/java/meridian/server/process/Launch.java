@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param data replaces the data folder that the settings name
 public record Launch(Path settings, @Nullable Path data) {
-    /// The whole life of a server's `main`. It never returns: the process ends by a signal or through [Fatal].
+    /// The whole life of a server's `main`. It never returns: the process ends by a [PlannedStop] or through [Fatal].
     ///
     /// @param start returns the certificate with which it now takes calls, or no bytes
     public static void serve(String[] arguments, Function<Launch, byte[]> start) throws InterruptedException {
         Locale.setDefault(Locale.ROOT);
         JsonLog.install("starting");
         JsonLog.takeOverStandardStreams();
-        Runtime.getRuntime().addShutdownHook(Thread.ofPlatform().name("exit").unstarted(JsonLog::flush));
+        PlannedStop.install();
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
         announceListening(start.apply(parse(arguments)));
         HeapToucher.start();

@@ -69,9 +69,9 @@ final class LogQueue {
         flush();
     }
 
-    /// Waits for the lines so far, as long as the reader takes them.
+    /// Waits briefly for the lines so far.
     synchronized void flush() {
-        awaitWritten(2 * STALL_NANOS);
+        awaitWritten(STALL_NANOS);
     }
 
     synchronized long dropped() {
