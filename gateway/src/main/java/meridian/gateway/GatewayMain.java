@@ -7,11 +7,12 @@ import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
 import meridian.server.process.OwnClasses;
+import meridian.server.process.PlannedStop;
 import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.StartupException;
 
-/// Runs a gateway until it is killed, or until one of its banks cannot go on.
+/// Runs a gateway until it is stopped, or until one of its banks cannot go on.
 public final class GatewayMain {
     private static final System.Logger LOG = System.getLogger(GatewayMain.class.getName());
 
@@ -29,6 +30,7 @@ public final class GatewayMain {
             OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
             var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
+            PlannedStop.does(process::leave);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
             Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(process));
             return settings.http().certificate();

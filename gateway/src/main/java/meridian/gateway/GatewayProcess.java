@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.client.ClientSettings;
@@ -61,6 +62,11 @@ public final class GatewayProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(GatewayProcess.class.getName());
     private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 120 << 20, 16_384, 120_000);
     private static final int BANKS_OPENED_AT_ONCE = 8;
+
+    /// From the start of a planned stop: when calls that are still open are answered `pending`, and then 503.
+    private static final Duration LAST_CALLS = Duration.ofMillis(1200);
+
+    private static final Duration LAST_ANSWERS = Duration.ofMillis(1400);
     private static final Duration IDLE_POLL = Duration.ofMillis(500);
 
     private final Resources resources = new Resources();
@@ -68,6 +74,8 @@ public final class GatewayProcess implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     private Optional<Rehearsal> rehearsal = Optional.empty();
+
+    private Runnable leaving = () -> {};
 
     private GatewayProcess() {}
 
@@ -113,7 +121,8 @@ public final class GatewayProcess implements AutoCloseable {
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
-        resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
+        var http = resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
+        leaving = () -> leave(http, host);
 
         Supplier<Directory> whole = () -> orRefuse(() -> directory.whenRead(known.roster()));
         for (HostedBank bank : settings.banks())
@@ -251,6 +260,20 @@ public final class GatewayProcess implements AutoCloseable {
     /// Completes with the cause when a bank's gateway has stopped by itself.
     public CompletableFuture<Throwable> failure() {
         return failure.copy();
+    }
+
+    /// A planned stop, which returns once no caller would miss this process. It still has to be closed.
+    public void leave() {
+        leaving.run();
+    }
+
+    private void leave(HttpServer http, GatewayHost host) {
+        long startNanos = System.nanoTime();
+        CompletableFuture<Void> drained = http.drain(LAST_ANSWERS.minusNanos(System.nanoTime() - startNanos));
+        long leftNanos = LAST_CALLS.toNanos() - (System.nanoTime() - startNanos);
+        drained.copy().completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS).join();
+        if (!drained.isDone()) host.close();
+        drained.join();
     }
 
     @Override

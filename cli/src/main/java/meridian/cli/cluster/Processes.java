@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.json.Json;
@@ -102,6 +104,13 @@ public final class Processes {
 
     /// Asks the processes to stop, kills those that do not, and returns how many were running.
     public int stop(List<Entry> processes) throws IOException, InterruptedException {
+        // Gateways go first, since they finish their calls only while the ledger runs.
+        Map<Boolean, List<Entry>> byKind =
+                processes.stream().collect(Collectors.partitioningBy(process -> process.kind() == ProcessKind.GATEWAY));
+        return stopTogether(byKind.getOrDefault(true, List.of())) + stopTogether(byKind.getOrDefault(false, List.of()));
+    }
+
+    private int stopTogether(List<Entry> processes) throws IOException, InterruptedException {
         List<ProcessHandle> running =
                 processes.stream().flatMap(process -> find(process).stream()).toList();
         Unit.stop(Unit.of(cluster, processes));
