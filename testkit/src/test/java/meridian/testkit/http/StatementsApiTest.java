@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import meridian.testkit.http.SmallLedger.Answer;
@@ -94,6 +95,9 @@ class StatementsApiTest {
         assertEquals(
                 List.of("DBIT 1.00 B01-1", "CRDT 1.00 B01-1", "CRDT 2.50 B02-1", "DBIT 4.00 B02-1"),
                 select(camt, "camt.053.001.08", "//Ntry", "concat(CdtDbtInd, ' ', Amt, ' ', .//RltdPties)"));
+        assertEquals(
+                Collections.nCopies(4, "Prtry LedgerId 32"),
+                select(camt, "camt.053.001.08", "//Refs/*", "concat(name(), ' ', Tp, ' ', string-length(Ref))"));
         String quiet =
                 get("2/statement?format=camt.053&account=B01-9&date=2027-03-01").text();
         assertEquals(List.of("2027-03-01", "2027-03-01"), select(quiet, "camt.053.001.08", "//Bal", "Dt"));
