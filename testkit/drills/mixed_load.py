@@ -1,0 +1,267 @@
+"""Open-loop load of JSON transfers and pacs.008 through both gateways of each bank, with resends of what is settled.
+
+Each bank is a process. It knows the outcome that each payment must get, and writes those that applied to a file.
+"""
+import http.client
+import json
+import multiprocessing
+import random
+import threading
+import time
+import uuid
+from collections import Counter
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass, field, replace
+from datetime import UTC, datetime
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+from pacs008 import Status, Transaction, by_bic, by_member, decimal, message, statuses
+
+TICK_S = 0.05
+GIVE_UP_S = 40
+MESSAGES_SHARE = 0.1
+KEPT_FOR_RESENDS = 2000
+OVERDRAFT_CENTS = 900_000_000_000
+FINAL = ("applied", "declined", "cancelled", "conflict", "invalid", "ACSC", "RJCT")
+PAID = ("applied", "ACSC")
+
+
+def bic_of(bank: str) -> str:
+    return f"{bank}XDEFF"
+
+
+def member_id_of(bank: str) -> str:
+    return "90000" + bank[1:]
+
+
+def directory(banks: list[str]) -> str:
+    return "type,identifier,target\n" + "".join(f"bic,{bic_of(b)},{b}\nmember,{member_id_of(b)},{b}\n" for b in banks)
+
+
+@dataclass(frozen=True)
+class Call:
+    """An array of transfers, whose ids are in `uetr`, or a message."""
+
+    kind: str
+    payments: tuple[Transaction, ...]
+    message_id: str = ""
+    made: datetime = field(default_factory=lambda: datetime.now(UTC))
+
+    def request(self) -> tuple[str, bytes]:
+        if self.message_id:
+            return "/v1/pacs.008", message(self.message_id, self.payments, self.made)
+        transfers = [{"id": p.uetr, "from": p.payer, "to": p.payee, "amount": decimal(p.cents)} for p in self.payments]
+        return "/v1/transfers", json.dumps(transfers).encode()
+
+    def read(self, body: bytes) -> list[Status]:
+        if self.message_id:
+            return statuses(body)
+        return [Status(answer["status"], answer["id"].replace("-", ""), f"{answer['height']}/{answer['index']}",
+                       answer["reason"] or "") for answer in json.loads(body)]
+
+    def expected(self, payment: Transaction) -> str:
+        pays = payment.cents < OVERDRAFT_CENTS and payment.currency == "EUR"
+        return ("ACSC" if pays else "RJCT") if self.message_id else ("applied" if pays else "declined")
+
+
+def row_of(payment: Transaction, status: Status) -> str:
+    """As in `export transfers`, with no dashes in the id."""
+    return f"{status.place.replace('/', ',')},{status.id},{payment.payer},{payment.payee},{decimal(payment.cents)}\n"
+
+
+class Door:
+    """One address of a bank. Each thread keeps its connection open."""
+
+    def __init__(self, url: str, token: str) -> None:
+        self.address, self.token, self.open = urlsplit(url).netloc, token, threading.local()
+
+    def ask(self, method: str, path: str, body: bytes | None = None) -> tuple[int, bytes]:
+        """The code is 0 if there was no answer."""
+        connection = getattr(self.open, "connection", None) or http.client.HTTPConnection(self.address, timeout=10)
+        self.open.connection = connection
+        try:
+            connection.request(method, path, body, {"Authorization": "Bearer " + self.token})
+            reply = connection.getresponse()
+            return reply.status, reply.read()
+        except (OSError, http.client.HTTPException) as failure:
+            connection.close()
+            return 0, type(failure).__name__.encode()
+
+    def send(self, call: Call, timeout_ms: int = 2000) -> list[Status]:
+        path, body = call.request()
+        code, answer = self.ask("POST", f"{path}?timeout_ms={timeout_ms}", body)
+        if code == 200:
+            return call.read(answer)
+        return [Status("invalid" if 400 <= code < 429 else "unanswered", "", "", f"{code} {answer[:200]!r}")] * len(call.payments)
+
+
+@dataclass(frozen=True)
+class Wait:
+    due: float
+    seconds: float
+    story: str
+
+
+@dataclass
+class Record:
+    """What one bank saw."""
+
+    waits: list[Wait] = field(default_factory=list)
+    wrong: list[str] = field(default_factory=list)
+    counts: Counter[str] = field(default_factory=Counter)
+
+
+@dataclass(frozen=True)
+class Plan:
+    bank: str
+    urls: list[str]
+    token: str
+    banks: list[str]
+    accounts: int  # Of each bank.
+    rate: float
+    paid_file: Path
+
+
+class Payer:
+    def __init__(self, plan: Plan) -> None:
+        self.plan, self.record, self.lock = plan, Record(), threading.Lock()
+        self.doors = [Door(url, plan.token) for url in plan.urls]
+        self.door = 0
+        self.settled: list[tuple[Call, list[Status]]] = []
+        self.paid = plan.paid_file.open("w")
+        self.dice = random.Random(plan.bank)
+
+    def run(self, orders: Connection) -> None:
+        """Until it is told to stop. Then it sends once more all that it has kept."""
+        per_tick, due = self.plan.rate * TICK_S, time.monotonic()
+        with ThreadPoolExecutor(256) as senders:
+            while not orders.poll(max(0, due - time.monotonic())):
+                jobs = [senders.submit(self.settle, self.transfers(max(1, round(per_tick * (1 - MESSAGES_SHARE)))), due),
+                        senders.submit(self.settle, self.message(max(1, round(per_tick * MESSAGES_SHARE))), due)]
+                if self.settled and self.dice.random() < 0.25:
+                    jobs.append(senders.submit(self.resend, *self.dice.choice(self.settled), due))
+                for job in jobs:
+                    job.add_done_callback(self.note_failure)
+                due += TICK_S
+        with ThreadPoolExecutor(8) as senders:
+            list(senders.map(lambda kept: self.resend(kept[0], kept[1], time.monotonic()), self.settled))
+            if orders.recv():
+                list(senders.map(lambda kept: self.resend_as_a_hub(*kept), self.settled))
+        self.paid.close()
+        orders.send(self.record)
+
+    def payment(self) -> Transaction:
+        payer, payee = self.dice.sample(range(1, self.plan.accounts + 1), 2)
+        cents = OVERDRAFT_CENTS if self.dice.random() < 0.02 else self.dice.randint(1, 99)
+        return Transaction(f"{self.plan.bank}-{payer}", f"{self.dice.choice(self.plan.banks)}-{payee}", cents, str(uuid.uuid4()))
+
+    def transfers(self, count: int) -> Call:
+        return Call("JSON", tuple(self.payment() for _ in range(count)))
+
+    def message(self, count: int) -> Call:
+        agents = {"a founder's name": "", "a bic row": by_bic(bic_of(self.plan.bank)),
+                  "a member row": by_member(member_id_of(self.plan.bank))}
+        agent, key = self.dice.choice(list(agents)), self.dice.choice(["UETR", "TxId", "EndToEndId"])
+
+        def transaction() -> Transaction:
+            return replace(self.payment(), uetr=str(uuid.uuid4()) if key == "UETR" else "", end_to_end=uuid.uuid4().hex,
+                           tx_id=uuid.uuid4().hex if key == "TxId" else "", agent=agents[agent],
+                           currency="USD" if self.dice.random() < 0.02 else "EUR")
+
+        return Call(f"pacs.008 with {key} and {agent}", tuple(transaction() for _ in range(count)), uuid.uuid4().hex)
+
+    def finals(self, call: Call, due: float, first_door: int | None = None) -> tuple[Call, list[Status]] | None:
+        """Sends it whole until each payment has a final status, at the other gateway after any that is left open.
+
+        A new message that the cut-over holds is stamped again, as docs/upgrading.md tells a bank to.
+        """
+        known: dict[int, Status] = {}
+        door, causes = self.door if first_door is None else first_door, Counter[str]()
+        while time.monotonic() - due < GIVE_UP_S:
+            answers = self.doors[door].send(call)
+            for index, status in enumerate(answers):
+                if status.code in FINAL and not is_same(known.setdefault(index, status), status):
+                    self.fault(f"{call.kind}: {call.payments[index]} got {known[index]} and then {status}")
+            if len(known) == len(call.payments):
+                if first_door is None:
+                    self.door = door
+                story = call.kind + ("" if first_door is None else ", resent") + "".join(f"; {cause}" for cause in causes)
+                self.record.waits.append(Wait(due, time.monotonic() - due, story))
+                return call, [known[index] for index in range(len(known))]
+            cause = next(status for status in answers if status.code not in FINAL)
+            causes[f"{cause.code} {cause.reason}"] += 1
+            if first_door is None and "before_cut_over" in cause.reason:
+                call = replace(call, made=datetime.now(UTC))
+                self.count("stamped again")
+            door = (door + 1) % len(self.doors)
+            if causes.total() > 1:
+                time.sleep(min(0.5, 0.01 * causes.total()))
+        self.fault(f"{call.kind}{'' if first_door is None else ', resent'}: no final status in {GIVE_UP_S} s: {dict(causes)}")
+        return None
+
+    def settle(self, call: Call, due: float) -> None:
+        if not (settled := self.finals(call, due)):
+            return
+        with self.lock:
+            for payment, status in zip(call.payments, settled[1], strict=True):
+                self.record.counts[status.code] += 1
+                if status.code != call.expected(payment):
+                    self.fault(f"{call.kind}: {payment} got {status}")
+                if status.code in PAID:
+                    self.paid.write(row_of(payment, status))
+            self.record.counts["calls"] += 1
+            # Each call is as likely to be kept, so resends cross every step.
+            if (place := self.dice.randrange(self.record.counts["calls"])) < KEPT_FOR_RESENDS // len(self.plan.banks):
+                is_full = len(self.settled) >= KEPT_FOR_RESENDS // len(self.plan.banks)
+                self.settled[place:place + is_full] = [settled]
+
+    def resend(self, call: Call, first: list[Status], due: float) -> None:
+        if again := self.finals(call, due, random.randrange(len(self.doors))):
+            self.count("resent calls")
+            if not all(map(is_same, first, again[1])):
+                self.fault(f"{call.kind}: got {first}, and on a resend {again[1]}")
+
+    def resend_as_a_hub(self, call: Call, first: list[Status]) -> None:
+        """Under a new MsgId, what has a UETR or TxId gets its first status or stays open. It never pays again."""
+        if not call.message_id or not (call.payments[0].uetr or call.payments[0].tx_id):
+            return
+        self.count("resent under a new MsgId")
+        for was, now in zip(first, self.doors[self.door].send(replace(call, message_id=uuid.uuid4().hex)), strict=True):
+            if not is_same(was, now) and now.code != "PDNG" and (was.code, now.code) != ("RJCT", "RJCT"):
+                self.fault(f"{call.kind}: got {was}, and under a new MsgId {now}")
+
+    def note_failure(self, job: Future[None]) -> None:
+        if failure := job.exception():
+            self.fault(repr(failure))
+
+    def count(self, what: str) -> None:
+        with self.lock:
+            self.record.counts[what] += 1
+
+    def fault(self, what: str) -> None:
+        self.record.wrong.append(f"{self.plan.bank}: {what}")
+
+
+def is_same(one: Status, other: Status) -> bool:
+    return (one.code, one.id, one.place) == (other.code, other.id, other.place)
+
+
+def pay(plan: Plan, orders: Connection) -> None:
+    Payer(plan).run(orders)
+
+
+class MixedLoad:
+    def __init__(self, plans: list[Plan]) -> None:
+        self.orders: dict[str, Any] = {}
+        for plan in plans:
+            self.orders[plan.bank], theirs = multiprocessing.Pipe()
+            multiprocessing.Process(target=pay, args=(plan, theirs), daemon=True).start()
+            theirs.close()
+
+    def stop(self, has_switched: bool) -> dict[str, Record]:
+        for orders in self.orders.values():
+            orders.send(has_switched)
+        return {bank: orders.recv() for bank, orders in self.orders.items()}

@@ -1,0 +1,186 @@
+package meridian.testkit.live;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static meridian.testkit.live.CompatibilityTest.PAID;
+import static meridian.testkit.live.CompatibilityTest.PORTS_LOCK;
+import static meridian.testkit.live.CompatibilityTest.assertEveryAnswerStands;
+import static meridian.testkit.live.CompatibilityTest.assertNothingWasRepaired;
+import static meridian.testkit.live.CompatibilityTest.pay;
+import static meridian.testkit.live.CompatibilityTest.unpack;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterHttp;
+import meridian.protocol.genesis.NewForms;
+import meridian.testkit.formats.FileKinds;
+import meridian.testkit.formats.Gated;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// What release 3.0.0 wrote must open in every later one, as [CompatibilityTest] shows for the first. Nothing that it
+/// paid pays again, before the switch of the rules or after it. Its ledgers use ports from 30800 on.
+class ThirdReleaseTest {
+    private static final Path ARCHIVE = Path.of("src/test/fixtures/3.0.0.zip");
+    private static final Path KILLED_ARCHIVE = Path.of("src/test/fixtures/3.0.0-killed.zip");
+    private static final Pattern STATUS = Pattern.compile("<(StsId|TxSts|ClrSysRef)>[^<]*");
+    /// The payee of `scripts/record-messages`, and what those left it with. Each has its own amount, which names a
+    /// culprit.
+    private static final String PAYEE = "B04-5";
+
+    private static final String PAYEES_BALANCE = "100018.58";
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void aClusterGoesOnFromItsDataAndStoresNothingNewUntilTheSwitch() throws Exception {
+        Cluster cluster = unpack(ARCHIVE, dir);
+        Set<String> released = FileKinds.under(dir);
+        try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
+                var _ = turns.lock()) {
+            try (var live = LiveCluster.reopen(cluster.dir())) {
+                assertNothingPaysAgain(live);
+                assertEquals("applied", pay(live, PAID).text("status"));
+                assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
+                assertEquals("97500.00", live.balance("B01-1"));
+                assertEquals("7.00", live.balance("B03-100"));
+                writeEveryKindOfFile(live);
+                live.run("down").succeeded();
+            }
+            Set<String> kinds = FileKinds.under(dir);
+            assertFalse(kinds.toString().contains(NewForms.FOLDER_MARK), "a folder was marked before the switch");
+            kinds.removeAll(released);
+            Gated.assertListed(kinds);
+
+            try (var live = LiveCluster.reopen(cluster.dir())) {
+                switchRules(live);
+                assertNothingPaysAgain(live);
+                assertEquals("applied", pay(live, PAID).text("status"));
+                assertEquals("97500.00", live.balance("B01-1"));
+            }
+        }
+        assertNothingWasRepaired(cluster);
+    }
+
+    /// Each of these takes the place of the recorded one, or rewrites settings.
+    private void writeEveryKindOfFile(LiveCluster live) throws Exception {
+        Path away = Files.createDirectory(dir.resolve("messages/recorded"));
+        for (String name : List.of("node", "gateway", "receipt.json", "balance.json", "proposal.json"))
+            Files.move(dir.resolve(name), away.resolve(name));
+        for (String command : List.of(
+                "gateway add-spare B02 --port 30842",
+                "gateway takeover B01 gateway-2",
+                "bank rotate-key payment --bank B03",
+                "node backup core-1 {}/node",
+                "gateway backup B01 {}/gateway",
+                "pay B05-1 B06-1 1.00 --receipt {}/receipt.json",
+                "balance B05-1 --proof {}/balance.json",
+                "propose set silence_millis 7000 --out {}/proposal.json",
+                "approve --bank B02 {}/proposal.json"))
+            live.run(command.replace("{}", dir.toString())).succeeded();
+        try (var files = Files.walk(away)) {
+            for (Path file : files.toList().reversed()) Files.delete(file);
+        }
+    }
+
+    @Test
+    void whatItHadAnsweredWhenItWasKilledUnderLoadCarriesOver() throws Exception {
+        Cluster killed = unpack(KILLED_ARCHIVE, dir);
+        try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
+                var _ = turns.lock();
+                var live = LiveCluster.reopen(killed.dir())) {
+            assertEveryAnswerStands(live, dir);
+            assertNothingPaysAgain(live);
+            switchRules(live);
+
+            // Now from an index that this build has made of the chain.
+            live.kill("gateway-1");
+            Files.move(killed.dir().resolve("gateway-1/data"), dir.resolve("lost"));
+            live.run("up").succeeded();
+            assertEveryAnswerStands(live, dir);
+            assertNothingPaysAgain(live);
+            live.run("down").succeeded();
+            assertTrue(live.run("audit --node core-2").succeeded().contains("are sound"));
+        }
+        assertNothingWasRepaired(killed);
+    }
+
+    @Test
+    void itsProofsBackupsAndPapersAreRead() throws Exception {
+        unpack(ARCHIVE, dir);
+        var outcomes = Map.of(
+                "verify {}/receipt.json --genesis {}/cluster/genesis.json", "1250.00",
+                "verify {}/balance.json --genesis {}/cluster/genesis.json", "98750.00",
+                "verify {}/misbehaviour.json --genesis {}/cluster/genesis.json", "core-4",
+                "audit --node core-1 --dir {}/cluster", "are sound",
+                "node check-backup core-1 {}/node --dir {}/cluster", "the state at height",
+                "gateway check-backup B01 {}/gateway --dir {}/cluster", " ids",
+                "approve {}/proposal.json --bank B01 --dir {}/cluster", "proposal.json",
+                "propose admit {}/Oak/Oak.bank.json --out {}/new.json --dir {}/cluster", "new.json");
+
+        for (var each : outcomes.entrySet()) {
+            Object[] words = each.getKey().replace("{}", dir.toString()).split(" ", -1);
+            String printed = Launcher.run(words).succeeded();
+            assertTrue(printed.contains(each.getValue()), printed);
+        }
+    }
+
+    private static void switchRules(LiveCluster live) throws Exception {
+        live.run("propose rules " + NewForms.RULES + " --in 2s --enact").succeeded();
+        assertTrue(Files.exists(live.files().dir().resolve("core-1/data").resolve(NewForms.FOLDER_MARK)));
+    }
+
+    /// What was paid is answered as it was, with its id and its place.
+    private void assertNothingPaysAgain(LiveCluster live) throws Exception {
+        for (Path message : messages()) {
+            String was = Files.readString(Path.of(message.toString().replace(".xml", ".report.xml")));
+            String now = reportOn(live, message, Files.readString(message));
+            if (was.contains("ACSC")) assertEquals(statuses(was), statuses(now), message + ": " + now);
+        }
+        assertEquals(PAYEES_BALANCE, live.balance(PAYEE));
+    }
+
+    private List<Path> messages() throws IOException {
+        try (var files = Files.list(dir.resolve("messages"))) {
+            List<Path> messages = files.filter(file -> !file.toString().endsWith(".report.xml"))
+                    .sorted()
+                    .toList();
+            assertEquals(21, messages.size());
+            return messages;
+        }
+    }
+
+    /// The file's name ends in its bank's.
+    private static String reportOn(LiveCluster live, Path file, String message) throws Exception {
+        String bank = file.toString().replaceAll(".*\\.(\\w+)\\.xml", "$1");
+        var request = ClusterHttp.request(
+                live.files().gatewayOf(bank).orElseThrow(), "/v1/pacs.008?timeout_ms=30000", Duration.ofMinutes(1));
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            var reply = http.send(request.POST(BodyPublishers.ofString(message)).build(), BodyHandlers.ofString());
+            assertEquals(200, reply.statusCode(), file + ": " + reply.body());
+            return reply.body();
+        }
+    }
+
+    private static List<String> statuses(String report) {
+        return STATUS.matcher(report).results().map(MatchResult::group).toList();
+    }
+}
