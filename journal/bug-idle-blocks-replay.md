@@ -13,4 +13,4 @@
 
 This bounds the replay, and does not bring starved machines within 10 s: `BlackoutTest` still shows that.
 
-**Test.** `SnapshotScheduleTest.anIdleMemberHasNoMoreBlocksToReplayThanABusyOne`, which failed before.
+**Test.** `SnapshotScheduleTest.anIdleMemberOfASmallLedgerHasFewBlocksToReplay`. A larger state [now allows more blocks](snapshot-wear.md).

@@ -29,14 +29,18 @@ final class SnapshotSchedule {
     /// All members wait together then, so this bounds the replay that a second outage would cost the banks.
     private static final long UNITS_AFTER_OUTAGE = 12;
 
-    /// A small block costs more to replay than its [Work] says. After this many a member writes at the next tick, so
-    /// a light load leaves it hardly more blocks than a burst does, and no member writes faster than in a burst.
-    private static final long MEMBERS_MOST_BLOCKS = 512;
+    /// A cold process replays its first blocks several times slower than their [Work] says. A small state is cheap to
+    /// write, so a member writes at the first tick after this many, and a larger one after more in proportion.
+    private static final long MEMBERS_LEAST_BLOCKS = 512;
+
+    private static final long ACCOUNTS_PER_BLOCK = 1875;
 
     private final long unit;
     private final long leastPart;
     private long part;
+    private long mostBlocks;
     private long frozenWork;
+    private long tickedWork;
     private long blocks;
     private long timeMillis;
     private long settledMillis;
@@ -51,10 +55,12 @@ final class SnapshotSchedule {
     void sized(long stateBytes) {
         long accounts = stateBytes / AccountLeaf.CELL_BYTES;
         part = Math.min(unit, Math.max(leastPart, accounts / ACCOUNTS_PER_WORK));
+        mostBlocks = Math.max(MEMBERS_LEAST_BLOCKS, accounts / ACCOUNTS_PER_BLOCK);
     }
 
     void restored(long snapshotWork, long ledgerMillis) {
         frozenWork = snapshotWork;
+        tickedWork = snapshotWork;
         timeMillis = ledgerMillis;
     }
 
@@ -70,8 +76,12 @@ final class SnapshotSchedule {
         if (ledgerMillis == timeMillis) settledMillis -= Timing.DEFAULT.millis(Span.BLOCK_INTERVAL);
         timeMillis = ledgerMillis;
         long putOff = catchingUp ? UNITS_WHILE_CATCHING_UP : ledgerMillis < settledMillis ? UNITS_AFTER_OUTAGE : 0;
-        if (!ticked || work - frozenWork < putOff * unit) return false;
-        if (role == Role.CORE && blocks >= MEMBERS_MOST_BLOCKS) return true;
+        if (!ticked) return false;
+        long workByNextTick = work + (work - tickedWork);
+        tickedWork = work;
+        if (work - frozenWork < putOff * unit) return false;
+        // Near the top rate, letting one tick pass would double a member's replay.
+        if (role == Role.CORE && (blocks >= mostBlocks || workByNextTick - frozenWork > part * 5 / 4)) return true;
         return (work / unit(role) + place) / spacing(role) > (frozenWork / unit(role) + place) / spacing(role);
     }
 

@@ -1,5 +1,6 @@
 package meridian.replica.follower;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,7 +12,7 @@ class SnapshotScheduleTest {
     /// So the ledger clock ticks every 8 s.
     private static final long UNIT = 640_000;
 
-    private final SnapshotSchedule schedule = new SnapshotSchedule(UNIT, 15_360_000);
+    private final SnapshotSchedule schedule = largeLedger();
 
     @Test
     void theFirstSecondsAfterAnOutageAreLeftToService() {
@@ -38,15 +39,46 @@ class SnapshotScheduleTest {
     }
 
     @Test
-    void anIdleMemberHasNoMoreBlocksToReplayThanABusyOne() {
+    void anIdleMemberOfASmallLedgerHasFewBlocksToReplay() {
+        assertTrue(anHourOf(new SnapshotSchedule(UNIT, 900_000), 200, 50).mostBlocks() <= 512 + 40);
+    }
+
+    /// A block every 6 ms has 18 transfers in six batches at 3,000 a second, and 360 in ten at 60,000.
+    @Test
+    void aLargeLedgersSnapshotsFollowItsTraffic() {
+        assertTrue(anHourOf(largeLedger(), 200, 50).snapshots() <= 3);
+        assertEquals(86, anHourOf(largeLedger(), 6, 18 + 6 * 4 + 50).snapshots());
+        assertEquals(450, anHourOf(largeLedger(), 6, 360 + 10 * 4 + 50).snapshots());
+    }
+
+    @Test
+    void atNoRateDoesAMemberReplayMuchMoreThanAUnit() {
+        for (int workPerBlock = 50; workPerBlock <= 600; workPerBlock += 10) {
+            Hour hour = anHourOf(largeLedger(), 6, workPerBlock);
+            assertTrue(hour.mostBlocks() * workPerBlock <= UNIT * 5 / 4 + workPerBlock, workPerBlock + ": " + hour);
+            assertTrue(hour.mostBlocks() <= 8192 + 1334, workPerBlock + ": " + hour);
+        }
+    }
+
+    private record Hour(int snapshots, long mostBlocks) {}
+
+    private static SnapshotSchedule largeLedger() {
+        return new SnapshotSchedule(UNIT, 15_360_000);
+    }
+
+    private static Hour anHourOf(SnapshotSchedule schedule, long millisPerBlock, long workPerBlock) {
         schedule.restored(0, 0);
-        int sinceSnapshot = 0;
-        for (int block = 1; block <= 30_000; block++) {
-            assertTrue(++sinceSnapshot <= 512 + 40, "at block " + block);
-            if (!isDue(50L * block, 200L * block)) continue;
-            schedule.taken(50L * block);
+        int snapshots = 0;
+        long sinceSnapshot = 0;
+        long most = 0;
+        for (long block = 1; block * millisPerBlock <= 3_600_000; block++) {
+            most = Math.max(most, ++sinceSnapshot);
+            if (!schedule.isDue(workPerBlock * block, millisPerBlock * block, Role.CORE, 0, false)) continue;
+            schedule.taken(workPerBlock * block);
+            snapshots++;
             sinceSnapshot = 0;
         }
+        return new Hour(snapshots, most);
     }
 
     @Test

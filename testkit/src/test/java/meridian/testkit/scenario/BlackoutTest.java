@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofSeconds;
 
 import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -19,23 +20,25 @@ class BlackoutTest {
 
     @Test
     void membersThatShareCoresResumeWithinTenSecondsOfABlackout() {
-        resumeAfterABlackout(USUAL_WORK, 20);
+        Plots.assertServes(afterABlackout(USUAL_WORK, 20));
     }
 
-    /// Twelve times the setting gives a small ledger the spacing that 15 million accounts have.
+    /// Twelve times the setting gives a small ledger the unit of work that 15 million accounts have, though not
+    /// their count of blocks.
     @Test
     void soDoThoseOfALargeLedger() {
-        resumeAfterABlackout(12 * USUAL_WORK, 20);
+        Plots.assertServes(afterABlackout(12 * USUAL_WORK, 20));
     }
 
     @Test
     @KnownBug("waited 10000 ms")
     void alsoJustBeforeTheirNextSnapshotIsWritten() {
-        resumeAfterABlackout(12 * USUAL_WORK, 24);
+        Consortium consortium = afterABlackout(12 * USUAL_WORK, 24);
+        ExpectedFailure.promise(() -> Plots.assertServes(consortium));
     }
 
     /// On twelve shared cores, cold members took about 5 ms to replay each small block.
-    private static void resumeAfterABlackout(long snapshotWork, int afterSeconds) {
+    private static Consortium afterABlackout(long snapshotWork, int afterSeconds) {
         Consortium consortium = Simulation.withSeed(1)
                 .cores(4)
                 .banks(2)
@@ -49,7 +52,6 @@ class BlackoutTest {
         var cold = new Costs(0, 0, 0, 0, 0, NANOS_PER_STORED_BYTE, 0);
         consortium.members().forEach(member -> member.limitCores(1, cold));
         consortium.members().forEach(Host::start);
-
-        Plots.assertServes(consortium);
+        return consortium;
     }
 }
