@@ -20,6 +20,7 @@ import meridian.server.http.Response;
 import meridian.server.http.Routes;
 import meridian.server.http.Routes.Handler;
 import meridian.server.http.Token;
+import meridian.server.http.Work;
 import meridian.server.metrics.Metrics;
 import org.jspecify.annotations.Nullable;
 
@@ -114,6 +115,7 @@ public final class Api {
         routes.add(method, pattern, head -> {
             Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
+            head.countAs(isRead ? Work.READ : isCostly ? Work.OTHER : writeOf(head, caller));
             if (isRead || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
             if (parameters.contains("timeout_ms")) {
                 head.limitTime(new Request.TimeLimit(Call.timeoutOf(head, isRead), () -> hung(caller, isRead)));
@@ -122,6 +124,12 @@ public final class Api {
             if (isCostly) handler = Handler.costly(handler);
             return isLogged ? Audit.logging(caller.name(), handler) : handler;
         });
+    }
+
+    /// A bank that cannot pay must not hear of an overload in place of the cause, or it would stay with this gateway.
+    private static Work writeOf(Request head, Caller caller) {
+        if (!caller.tenant().gateway().status().canPay()) return Work.WRITE_IN_OUTAGE;
+        return head.query("after") == null ? Work.WRITE : Work.WRITE_IN_TURN;
     }
 
     /// Timeouts are kept by the bank's own thread, so they stop when it does.

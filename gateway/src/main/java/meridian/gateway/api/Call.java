@@ -6,6 +6,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import meridian.client.Await;
+import meridian.client.Reasons;
 import meridian.client.Turn;
 import meridian.client.core.Gateway;
 import meridian.gateway.json.Invalid;
@@ -118,6 +119,11 @@ record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterChe
         if (label == null && after == null) return null;
         return new Turn(
                 label == null ? UUID.randomUUID() : Vocabulary.id(label), after == null ? null : Vocabulary.id(after));
+    }
+
+    /// Call it for the last answer to a write. If that met a full queue, it has the next refused by their heads.
+    void noteReason(String reason) {
+        if (reason.equals(Reasons.OVERLOADED)) request.turnedAway();
     }
 
     /// Builds the response on the connection's thread. The SDK's futures complete on the bank's one loop, which must

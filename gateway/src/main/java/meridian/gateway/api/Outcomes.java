@@ -97,6 +97,7 @@ final class Outcomes {
                 .thenComposeAsync(
                         answers -> {
                             call.tenant().countAnswers(answers, startNanos);
+                            if (answers.size() > 0) call.noteReason(answers.reason(answers.size() - 1));
                             observer.accept(answers);
                             return new Outcomes(call, orders, answers, withReceipts).response();
                         },

@@ -34,12 +34,25 @@ final class Exchange {
     private final CompletableFuture<Response> answer = new CompletableFuture<>();
     private @Nullable CompletionStage<Response> work;
     private volatile @Nullable Semaphore turn;
+    private Door.@Nullable Pass pass;
+    private boolean isPutOff;
 
     Exchange(Request request, Handler handler, Party party, int maxBodyBytes) {
         this.request = request;
         this.handler = handler;
         this.party = party;
         this.maxBodyBytes = maxBodyBytes;
+    }
+
+    /// @throws HttpError if it is a write, and would wait too long
+    void passDoor(long announcedBytes) {
+        if (request.work() != Work.OTHER && request.work() != Work.READ)
+            pass = party.door().enter(request.work(), announcedBytes, System.nanoTime());
+    }
+
+    /// Its body has come, or the server is holding it back.
+    void waitsForServer() {
+        if (pass != null) pass.waits(room, System.nanoTime());
     }
 
     void chargeOverhead() {
@@ -94,21 +107,23 @@ final class Exchange {
         return handler instanceof Routes.Costly;
     }
 
-    /// Whether [#start] leaves the request to a thread of its party.
-    boolean isLarge() {
-        return bodyBytes >= LARGE_BODY_BYTES && !isCostly();
+    /// Whether [#start] has left the request to a thread of its party, or to wait for its turn among the reads.
+    boolean isPutOff() {
+        return isPutOff;
     }
 
     /// Hands the whole request to its handler.
     ///
-    /// @param onStarted is run, on any thread, once the handler of a [large][#isLarge] request has returned
-    CompletionStage<Response> start(Channel channel, Duration patience, Runnable onStarted) {
+    /// @param onStarted is run, on any thread, once a request that was [put off][#isPutOff] is so no longer
+    CompletionStage<Response> start(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         request.setAccount(this::chargeExtra);
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
-        work = run(channel, patience, onStarted);
+        waitsForServer();
+        work = run(channel, reads, patience, onStarted);
         work.whenComplete((response, failure) -> {
+            leaveDoor(failure == null);
             if (failure != null) answer.completeExceptionally(failure);
             else if (!answer.complete(response)) Overdue.discard(response, channel);
         });
@@ -126,28 +141,58 @@ final class Exchange {
         answer.completeExceptionally(instead);
     }
 
-    private CompletionStage<Response> run(Channel channel, Duration patience, Runnable onStarted) {
-        if (!isCostly() && !isLarge()) return Handler.start(handler, request);
-        request.setThread(party.workers());
+    private CompletionStage<Response> run(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         if (isCostly()) {
+            request.setThread(party.workers());
             return CompletableFuture.runAsync(() -> awaitTurn(channel, patience), Thread::startVirtualThread)
-                    .thenComposeAsync(_ -> handler.handle(request), party.workers());
+                    .thenComposeAsync(_ -> handle(channel), party.workers());
         }
+        if (request.work() != Work.READ && bodyBytes < LARGE_BODY_BYTES) return handle(channel);
         var started = new CompletableFuture<CompletionStage<Response>>();
-        party.workers().execute(() -> startAtThePace(started, longestWait(patience)));
+        Runnable start = () -> started.completeAsync(() -> handle(channel), Runnable::run);
+        if (request.work() == Work.READ) {
+            request.setThread(reads);
+            if (reads.tryStart(start)) return started.thenCompose(stage -> stage);
+            reads.await(
+                    party,
+                    request.route(),
+                    start,
+                    () -> started.completeExceptionally(overloaded("reads are more than can be served soon")));
+        } else {
+            request.setThread(party.workers());
+            party.workers().execute(() -> startAtThePace(start, started, longestWait(patience)));
+        }
+        isPutOff = true;
         return started.whenComplete((_, _) -> onStarted.run()).thenCompose(stage -> stage);
     }
 
+    private CompletionStage<Response> handle(Channel channel) {
+        Handler forItsCaller = whole -> {
+            Departure.requireCaller(channel, whole);
+            CompletionStage<Response> begun = handler.handle(whole);
+            if (pass != null) pass.taken(System.nanoTime());
+            return begun;
+        };
+        return Handler.start(forItsCaller, request);
+    }
+
+    private void leaveDoor(boolean isAnswered) {
+        if (pass == null) return;
+        if (request.isTurnedAway()) pass.turnedAway(System.nanoTime());
+        else if (isAnswered) pass.answered(System.nanoTime());
+        pass.leave();
+    }
+
     /// On a thread of the party, which stays free for its answers while this waits.
-    private void startAtThePace(CompletableFuture<CompletionStage<Response>> started, Duration longest) {
+    private void startAtThePace(Runnable start, CompletableFuture<?> started, Duration longest) {
         long waitNanos = party.expansions().nanosUntilTokens(System.nanoTime());
         if (waitNanos == 0) {
-            started.completeAsync(() -> handler.handle(request), Runnable::run);
+            start.run();
         } else if (waitNanos > request.leftOf(longest).toNanos()) {
             started.completeExceptionally(overloaded("earlier requests have used up its pace"));
         } else {
             CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, party.workers())
-                    .execute(() -> startAtThePace(started, longest));
+                    .execute(() -> startAtThePace(start, started, longest));
         }
     }
 
@@ -187,6 +232,7 @@ final class Exchange {
     }
 
     private void giveBack() {
+        if (pass != null) pass.leave();
         party.bytes().giveBack(charged.get());
         Semaphore held = turn;
         if (held != null) held.release();

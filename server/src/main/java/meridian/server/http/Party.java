@@ -12,6 +12,11 @@ import meridian.protocol.flow.TokenBucket;
 final class Party {
     static final int COSTLY_AT_ONCE = 8;
 
+    /// Bytes that are only discarded make no garbage, and a refused caller may not read until it has sent them all.
+    private static final int CHEAPER_DISCARDING = 8;
+
+    private final Door door = new Door(System.nanoTime());
+    private final TokenBucket discards;
     private final Quota bytes;
     private final Quota connections;
     private final TokenBucket uploads;
@@ -32,10 +37,21 @@ final class Party {
         this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
         this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.expansions = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
+        this.discards = new TokenBucket(
+                (long) ((double) CHEAPER_DISCARDING * bytesPerSecond), Duration.ofMillis(100), System.nanoTime());
         this.nanosPerSecond = nanosPerSecond;
         this.bytes = bytes;
         this.connections = connections;
         this.workers = workers;
+    }
+
+    Door door() {
+        return door;
+    }
+
+    /// Paces the bodies of its refused requests.
+    TokenBucket discards() {
+        return discards;
     }
 
     /// Requests and their answers, from the first byte that arrives to the last that leaves.

@@ -33,6 +33,8 @@ public final class Request {
     private Executor thread;
     private String route = "";
     private int weight = 1;
+    private Work work = Work.OTHER;
+    private volatile boolean isTurnedAway;
     private LongConsumer account = _ -> {};
     private final @Nullable Token token;
     private final String path;
@@ -170,6 +172,25 @@ public final class Request {
     /// For a [Routes.Guard] to say that the answer may take about so many times the memory of the request.
     public void weigh(int factor) {
         weight = factor;
+    }
+
+    /// For a [Routes.Guard] to say which of the party's budgets the request comes under.
+    public void countAs(Work kind) {
+        work = kind;
+    }
+
+    Work work() {
+        return work;
+    }
+
+    /// For a handler to say, before it answers, that it had no room for some of this write. The party's next writes
+    /// are then refused by their heads.
+    public void turnedAway() {
+        isTurnedAway = true;
+    }
+
+    boolean isTurnedAway() {
+        return isTurnedAway;
     }
 
     /// For a [Routes.Guard] to say how long the caller will wait, which includes any wait for a turn.

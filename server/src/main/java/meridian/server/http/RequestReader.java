@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
@@ -44,11 +45,12 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final PausingDecoder decoder;
     private final ResponseWriter responses;
     private final ReadDeadline deadline;
+    private final ReadQueue reads;
     private final TokenBucket uncharged =
             new TokenBucket(UNCHARGED_PER_SECOND, Duration.ofSeconds(1), System.nanoTime());
 
-    /// Whose connection it is: the first party that showed a token on it.
-    private @Nullable Party owner;
+    /// Whose connection it is: the first party that showed a token on it, and its reader if that was for a read.
+    private final List<Party> owners = new ArrayList<>(2);
 
     /// Who is charged for the latest request.
     private Party party;
@@ -77,6 +79,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         this.holder = party;
         this.channel = channel;
         this.decoder = decoder;
+        this.reads = shares.readQueueOf(channel.eventLoop());
         this.responses = new ResponseWriter(channel, limits.idle(), decoder::hasDiscarded, this::answerLeft);
         this.deadline = new ReadDeadline(limits, System.nanoTime());
     }
@@ -93,8 +96,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             isLast = true;
             dropCurrent();
             chargeHeld(0);
-            if (owner == null) lobby.leave(channel);
-            else owner.connections().giveBack(1);
+            if (owners.isEmpty()) lobby.leave(channel);
+            owners.forEach(owner -> owner.connections().giveBack(1));
         });
     }
 
@@ -155,12 +158,18 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         var request = new Request(head, channel.eventLoop());
         party = shares.of(routes.partyOf(request));
         boolean isKnown = shares.isKnown(party);
-        boolean isFirst = isKnown && owner == null;
+        boolean isFirst = isKnown && owners.isEmpty();
         if (isFirst) takeConnection();
         Routes.Handler handler = routes.admit(request);
-        if (isFirst) AcceptQueue.requireFresh(channel, request.timeLimit());
+        if (isKnown && request.work() == Work.READ) {
+            party = shares.readerOf(party);
+            if (isFirst) takeConnection();
+        }
+        if (isFirst) Departure.requireFresh(channel, request.timeLimit());
         current = new Exchange(request, handler, party, limits.bodyBytes());
-        current.makeRoom(HttpUtil.getContentLength(head, 0L));
+        long length = HttpUtil.getContentLength(head, 0L);
+        current.makeRoom(length);
+        current.passDoor(HttpUtil.isTransferEncodingChunked(head) ? READ_BYTES : length);
         if (isKnown) current.chargeOverhead();
         else countUncharged();
         holdsBackTheNext |= current.isCostly();
@@ -173,15 +182,15 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             manner = manner.last();
             throw Exchange.overloaded("connections fill its share");
         }
-        owner = party;
+        owners.add(party);
         lobby.leave(channel);
     }
 
     private void dispatch(Exchange exchange) {
         if (isDraining && decoder.heldBytes() == 0) manner = manner.last();
         CompletionStage<Response> answer = exchange.start(
-                channel, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
-        if (exchange.isLarge()) pause();
+                channel, reads, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
+        if (exchange.isPutOff()) pause();
         current = null;
         responses.enqueue(answer, exchange, manner);
     }
@@ -213,16 +222,17 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (mustWait()) decoder.pause();
     }
 
-    /// Bytes that are discarded count too.
     private void paceUpload(int bytes) {
         if (bytes == 0) return;
         long now = System.nanoTime();
-        party.uploads().take(bytes, now);
-        pauseFor(party.uploads().nanosUntilTokens(now));
+        TokenBucket pace = current == null && shares.isKnown(party) ? party.discards() : party.uploads();
+        pace.take(bytes, now);
+        pauseFor(pace.nanosUntilTokens(now));
     }
 
     private void pauseFor(long nanos) {
         if (nanos == 0) return;
+        if (current != null) current.waitsForServer();
         pause();
         var _ = channel.eventLoop().schedule(this::endPause, nanos, TimeUnit.NANOSECONDS);
     }

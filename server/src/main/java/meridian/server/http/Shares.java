@@ -1,12 +1,14 @@
 package meridian.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,6 +32,8 @@ final class Shares {
     private static final long STRANGERS_COSTLY_PER_SECOND = 20;
 
     private final Map<String, Party> parties = new HashMap<>();
+    private final Map<Party, Party> readers = new HashMap<>();
+    private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
     private final Party strangers;
     private final int lobbySeats;
     private final int connections;
@@ -50,16 +54,26 @@ final class Shares {
         var commonConnections = new AtomicLong(connections - (long) ownConnections * names.size());
         var commonBytes = new AtomicLong(limits.commonBytes());
         long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
+        var readersConnections = new AtomicLong(commonConnections.get() / 2);
+        var readersBytes = new AtomicLong(limits.commonBytes());
         for (String name : names) {
-            parties.put(
-                    name,
+            var party = new Party(
+                    new Quota(ownBytes, commonBytes),
+                    new Quota(ownConnections, commonConnections),
+                    names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
+                    names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
+                    Long.MAX_VALUE,
+                    threads("http-" + name, Integer.MAX_VALUE));
+            parties.put(name, party);
+            readers.put(
+                    party,
                     new Party(
-                            new Quota(ownBytes, commonBytes),
-                            new Quota(ownConnections, commonConnections),
-                            names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
-                            names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
+                            new Quota(ownBytes, readersBytes),
+                            new Quota(ownConnections / 2, readersConnections),
+                            PARTY_BYTES_PER_SECOND,
+                            PARTY_NANOS_PER_SECOND,
                             Long.MAX_VALUE,
-                            threads("http-" + name, Integer.MAX_VALUE)));
+                            threads("http-reads-" + name, Integer.MAX_VALUE)));
         }
         var nothing = new AtomicLong();
         strangers = new Party(
@@ -93,6 +107,16 @@ final class Shares {
 
     Party of(@Nullable String name) {
         return name == null ? strangers : parties.getOrDefault(name, strangers);
+    }
+
+    /// Who is charged for a party's [reads][Work#READ], so that they use up nothing which its writes need. A connection
+    /// that begins with one is charged to both.
+    Party readerOf(Party party) {
+        return readers.getOrDefault(party, party);
+    }
+
+    ReadQueue readQueueOf(EventLoop thread) {
+        return readQueues.computeIfAbsent(thread, ReadQueue::new);
     }
 
     boolean isKnown(Party party) {

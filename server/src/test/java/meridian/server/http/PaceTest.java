@@ -77,6 +77,8 @@ class PaceTest {
         });
         var exchange = new Exchange(request, handler, party, BODY_BYTES);
         exchange.append(Unpooled.wrappedBuffer(new byte[BODY_BYTES]));
-        return exchange.start(new EmbeddedChannel(), patience, () -> {}).toCompletableFuture();
+        var channel = new EmbeddedChannel();
+        return exchange.start(channel, new ReadQueue(channel.eventLoop()), patience, () -> {})
+                .toCompletableFuture();
     }
 }

@@ -30,9 +30,17 @@ public final class IoThreads implements AutoCloseable {
 
     private final EventLoopGroup group;
 
+    /// Netty accepts one connection in each round of a thread, and a busy thread's rounds are long.
+    private final EventLoopGroup acceptor;
+
     /// A thread starts only when it is first given work.
     public IoThreads(String name, int count) {
-        group = new MultiThreadIoEventLoopGroup(
+        group = threads(name, count);
+        acceptor = threads(name + "-accept", 1);
+    }
+
+    private static EventLoopGroup threads(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(
                 count,
                 new DefaultThreadFactory(name, true),
                 EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
@@ -57,7 +65,7 @@ public final class IoThreads implements AutoCloseable {
     /// @throws StartupException if the port is in use or the address is not this machine's
     public Channel listen(InetSocketAddress address, Consumer<Channel> setUp) {
         ChannelFuture bound = new ServerBootstrap()
-                .group(group)
+                .group(acceptor, group)
                 .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
@@ -99,6 +107,7 @@ public final class IoThreads implements AutoCloseable {
     /// Closes every connection on these threads, and waits for the threads to end.
     @Override
     public void close() {
+        acceptor.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 }

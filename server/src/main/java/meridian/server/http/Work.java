@@ -1,0 +1,20 @@
+package meridian.server.http;
+
+/// What a request is, for its party's budgets. A [Routes.Guard] says so.
+public enum Work {
+    /// Bounded only in memory.
+    OTHER,
+
+    /// It passes its party's [Door], and counts there until it has its answer.
+    WRITE,
+
+    /// A write that may wait for another, so its wait shows no overload. It counts until its handler has taken it.
+    WRITE_IN_TURN,
+
+    /// A write that the handler cannot serve for a reason of its own, which the caller should hear. It is refused only
+    /// if bodies come faster than they can be read.
+    WRITE_IN_OUTAGE,
+
+    /// It has memory, connections and threads apart from its party's writes, and takes its turn in a [ReadQueue].
+    READ
+}
