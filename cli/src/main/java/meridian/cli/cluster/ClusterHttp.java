@@ -141,6 +141,7 @@ public final class ClusterHttp implements AutoCloseable {
             return new Absent(cause + when, fieldIn(body, "error"), isStale(answer));
         }
         if (status == 401 || status == 403) return new Denied(cause);
+        if (status == 429 && fieldIn(body, "error").equals("overloaded")) return new Overloaded(cause);
         return status == 202 || status == 408 || status == 429 || status >= 500
                 ? new NotNow(cause)
                 : new CommandFailure(cause);
@@ -223,8 +224,15 @@ public final class ClusterHttp implements AutoCloseable {
 
     /// The process is starting, busy or failing, and may serve the same request in a moment. A request that changes
     /// something may still have had its effect.
-    public static final class NotNow extends CommandFailure {
+    public static sealed class NotNow extends CommandFailure {
         NotNow(String cause) {
+            super(cause);
+        }
+    }
+
+    /// The process has too much to do. This request did nothing, which says nothing of an earlier one.
+    public static final class Overloaded extends NotNow {
+        Overloaded(String cause) {
             super(cause);
         }
     }

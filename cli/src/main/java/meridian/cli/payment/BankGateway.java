@@ -20,6 +20,7 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.OutcomeJson;
@@ -39,6 +40,7 @@ public final class BankGateway {
 
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration SLACK = Duration.ofSeconds(10);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
     /// Longer than a gateway searches for a hold, so that its own answer comes first.
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(12);
@@ -110,16 +112,30 @@ public final class BankGateway {
         String query = "?await=" + await.label();
         if (turn != null) query += "&label=" + turn.label() + (turn.after() == null ? "" : "&after=" + turn.after());
         String path = body.path + query;
-        Addresses.Result<Outcomes> result = addresses.call(
-                gateway -> post(gateway, path, body, wait),
-                Outcomes::showService,
-                Outcomes::finalAnswers,
-                Outcomes::cover);
+        var patience = new Deadline(wait);
+        Addresses.Result<Outcomes> result;
+        boolean hasOpenAttempt = false;
+        do {
+            Duration left = patience.forGateway();
+            result = addresses.call(
+                    gateway -> post(gateway, path, body, left),
+                    Outcomes::showService,
+                    Outcomes::finalAnswers,
+                    Outcomes::cover);
+            hasOpenAttempt |= result.hasOpenAttempt();
+        } while (result.value().wasUnread && pausesAfterOverload(patience));
         List<Answer> answers = result.value().answers;
         http.raiseFloor(answers.stream().mapToLong(Answer::height).max().orElse(0));
-        if (result.hasOpenAttempt()) answers.replaceAll(Answer::besideOpenAttempt);
+        if (hasOpenAttempt) answers.replaceAll(Answer::besideOpenAttempt);
         outcomes.accept(result.value().json);
         return answers;
+    }
+
+    /// Waits as `Retry-After` asks, and says whether there was time for that and another attempt.
+    private boolean pausesAfterOverload(Deadline patience) throws InterruptedException {
+        if (Collections.min(List.of(patience.left(), deadline.left())).compareTo(RETRY_AFTER) <= 0) return false;
+        Thread.sleep(RETRY_AFTER);
+        return true;
     }
 
     private Outcomes post(Entry gateway, String path, Body body, Duration wait) throws InterruptedException {
@@ -128,8 +144,13 @@ public final class BankGateway {
                 BankTokens.forScope(cluster, gateway, body.scope),
                 path + "&timeout_ms=" + allowed.toMillis(),
                 allowed.plus(SLACK));
-        byte[] response = http.fetch(gateway, request.POST(BodyPublishers.ofByteArray(body.json)), deadline.forAnswer())
-                .body();
+        byte[] response;
+        try {
+            response = http.fetch(gateway, request.POST(BodyPublishers.ofByteArray(body.json)), deadline.forAnswer())
+                    .body();
+        } catch (ClusterHttp.Overloaded _) {
+            return Outcomes.unread(body.count);
+        }
         var answers = new ArrayList<Answer>(body.count);
         try (JsonParser json = JSON.createParser(response)) {
             OutcomeJson.read(json, answers::add);
@@ -137,7 +158,7 @@ public final class BankGateway {
         if (answers.size() != body.count) {
             throw new CommandFailure("the gateway answered " + answers.size() + " of " + body.count + " transfers");
         }
-        return new Outcomes(response, answers);
+        return new Outcomes(response, answers, false);
     }
 
     /// Its deadline begins again.
@@ -172,11 +193,18 @@ public final class BankGateway {
         String atFloor = floor == 0
                 ? path
                 : path + (path.contains("?") ? "&" : "?") + "min_height=" + floor + "&own_floor=" + ownFloor;
-        return addresses
-                .call(gateway -> read(gateway, atFloor), found -> !found.isStale, _ -> true)
-                .value()
-                .body
-                .get();
+        var patience = new Deadline(READ_TIMEOUT);
+        while (true) {
+            try {
+                return addresses
+                        .call(gateway -> read(gateway, atFloor), found -> !found.isStale, _ -> true)
+                        .value()
+                        .body
+                        .get();
+            } catch (ClusterHttp.Overloaded e) {
+                if (!pausesAfterOverload(patience)) throw e;
+            }
+        }
     }
 
     private record Found(Supplier<byte[]> body, boolean isStale) {}
@@ -209,7 +237,14 @@ public final class BankGateway {
         }
     }
 
-    private record Outcomes(byte[] json, List<Answer> answers) {
+    /// @param wasUnread the gateway refused the request as a whole, without a look at its ids
+    private record Outcomes(byte[] json, List<Answer> answers, boolean wasUnread) {
+        static Outcomes unread(int count) {
+            var answers = Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED));
+            return new Outcomes(
+                    JSON.writeValueAsBytes(Collections.nCopies(count, Json.object())), new ArrayList<>(answers), true);
+        }
+
         /// The other gateway shares an overload, and may not share any other trouble. One that is cut off still
         /// answers the ids that it knows.
         boolean showService() {

@@ -24,6 +24,7 @@ import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ExportCommand;
 import meridian.cli.cluster.Startup;
 import meridian.cli.payment.BankGateway;
+import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.gateway.api.Api;
 import meridian.protocol.json.Json;
@@ -36,6 +37,7 @@ import picocli.CommandLine;
 /// What the commands make of a gateway's answers. B01 has a writer and a spare, and B02 a writer.
 class GatewayCallsTest {
     private static final String REFUSED = "200 [{'status': 'refused', 'reason': 'no_quorum'}]";
+    private static final String OVERLOADED = "429 {'error': 'overloaded'}";
     private static final String HANG_UP = "";
 
     private final Queue<String> answers = new ConcurrentLinkedQueue<>();
@@ -87,6 +89,31 @@ class GatewayCallsTest {
         assertEquals(Status.REFUSED, sendAsB01(REFUSED));
         assertEquals(Status.PENDING, sendAsB01(HANG_UP, REFUSED));
         assertEquals(Status.PENDING, sendAsB01("500 {}", REFUSED));
+    }
+
+    @Test
+    void aRequestThatIsRefusedUnreadIsSentAgainToTheSameGateway() throws Exception {
+        assertEquals(Status.APPLIED, sendAsB01(OVERLOADED, "200 [{'status': 'applied', 'height': 1}]"));
+        assertTrue(asked.stream().allMatch(path -> path.startsWith("/gateway-1")), asked::toString);
+
+        answers.addAll(List.of(OVERLOADED, "200 {'height': 4}"));
+        var gateway = new BankGateway(cluster, http, "B02");
+        assertEquals(4, gateway.balance("B02-1", 0, false, false).path("height").asLong());
+    }
+
+    @Test
+    void withNoTimeLeftItIsRefusedAndSaysNothingOfItsIds() throws Exception {
+        var body = BankGateway.Body.ofOperations(List.of(Json.object().put("kind", "open")));
+        var gateway = new BankGateway(cluster, http, "B01");
+
+        answers.add(OVERLOADED);
+        assertEquals(
+                List.of(Answer.uncertified(Status.REFUSED, "overloaded")),
+                gateway.send(body, null, Duration.ofSeconds(1)));
+        answers.addAll(List.of(HANG_UP, OVERLOADED));
+        assertEquals(
+                Status.PENDING,
+                gateway.send(body, null, Duration.ofSeconds(1)).getFirst().status());
     }
 
     @Test

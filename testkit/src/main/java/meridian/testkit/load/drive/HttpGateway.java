@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.InputStream;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -23,6 +24,8 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
@@ -38,6 +41,9 @@ import tools.jackson.databind.json.JsonMapper;
 /// One gateway's HTTP API. The gateway verifies each certificate before it answers.
 final class HttpGateway {
     private static final String TRANSFERS = "/v1/transfers?timeout_ms=10000&await=";
+
+    /// Nothing of the request was sent.
+    private static final int TOO_MANY_REQUESTS = 429;
 
     /// Consecutive transfers of the bank.
     record Transfers(Traffic traffic, int firstSequence, int count) {}
@@ -80,7 +86,12 @@ final class HttpGateway {
         connections.send(request(HttpMethod.POST, TRANSFERS + await.label(), body.toString()), response -> {
             var answers = new ArrayList<Answer>();
             try {
-                if (response != null) readOutcomes(response, answers::add);
+                if (response != null && response.status().code() == TOO_MANY_REQUESTS) {
+                    int count = all.stream().mapToInt(Transfers::count).sum();
+                    answers.addAll(Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED)));
+                } else if (response != null) {
+                    readOutcomes(response, answers::add);
+                }
             } finally {
                 listener.accept(answers);
             }
