@@ -39,6 +39,9 @@ public enum Promise {
     UNKNOWN_ONLY_IF_SO,
     /// A read is true at its height, and that is never below one that its bank has been given.
     READS_NEVER_GO_BACK,
+    /// Until the rules switch, nothing is sent or stored that the earlier release cannot read, and a folder is marked
+    /// before anything is.
+    GATED,
     /// A process exits only for a cause that the scenario gave it.
     NO_NEEDLESS_STOP,
     /// Every honest node gets a proof against a key that has shown honest members rival proposals.

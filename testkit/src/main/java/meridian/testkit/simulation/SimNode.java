@@ -1,6 +1,7 @@
 package meridian.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static meridian.testkit.invariant.Promise.GATED;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_FENCE;
 import static meridian.testkit.invariant.Promise.NO_NEEDLESS_STOP;
 
@@ -31,6 +32,7 @@ import meridian.replica.follower.FollowerSettings;
 import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
+import meridian.replica.membership.MembershipState;
 import meridian.replica.port.Disk;
 import meridian.replica.restart.Abstention;
 import meridian.replica.restart.StoppedReplica;
@@ -63,6 +65,8 @@ public final class SimNode extends Host {
     private @Nullable Supplier<? extends Adversary> adversary;
     private boolean hasOpeningBalances = true;
     private boolean mayBeFenced;
+    private boolean isOfEarlierRelease;
+    private @Nullable MembershipState membership;
     private long signedRestart = Abstention.NONE;
     private int fences;
     private long speculatedBlocks;
@@ -158,6 +162,23 @@ public final class SimNode extends Host {
         machine.processor().limit(cores, costs);
     }
 
+    /// Restarts it on this release or the earlier one, if it runs another. See [Release].
+    public void changeRelease(boolean toEarlier) {
+        if (toEarlier == isOfEarlierRelease) return;
+        note(toEarlier ? "gets the earlier release" : "is upgraded");
+        isOfEarlierRelease = toEarlier;
+        if (isUp()) restart();
+    }
+
+    public boolean isOfEarlierRelease() {
+        return isOfEarlierRelease;
+    }
+
+    /// Whether its folder keeps the earlier release out.
+    public boolean hasMarkedFolder() {
+        return Release.isMarked(volume.disk());
+    }
+
     /// Kills it and leaves it an empty disk.
     public void wipe() {
         restore(new Volume(machine.dice().fork()));
@@ -178,6 +199,7 @@ public final class SimNode extends Host {
         note("gets another disk");
         expectFence();
         volume = image.copy();
+        isOfEarlierRelease &= !hasMarkedFolder();
     }
 
     /// Flips a bit in one of the files whose path matches. Returns whether there was one.
@@ -272,7 +294,7 @@ public final class SimNode extends Host {
         var platform = seams.wrap(new SimPlatform(
                 life,
                 network,
-                volume.diskOf(life),
+                new Release(volume.diskOf(life), life, isOfEarlierRelease, this::requireSwitchIsDue),
                 objectStoreOf(life),
                 machine.dice().fork()));
         SignatureScheme scheme =
@@ -326,6 +348,11 @@ public final class SimNode extends Host {
     /// The simulated disk cannot move a folder, so an abandoned branch is deleted.
     @Override
     boolean startsAgainAfter(String cause) {
+        if (cause.equals(Release.TOO_OLD)) {
+            changeRelease(false);
+            world.scheduler().after(machine.dice().millis(50, 1000), this::start);
+            return true;
+        }
         if (!cause.equals(Departure.CAUSE)) return false;
         Disk data = volume.disk();
         for (String request : data.list()) {
@@ -364,6 +391,14 @@ public final class SimNode extends Host {
                                 + term.certifiedHeight());
     }
 
+    /// It is about to mark its folder, after which it cannot go back.
+    private void requireSwitchIsDue() {
+        GATED.require(
+                world.checker().chain().membership().hasNewForms()
+                        || (membership != null && membership.switchesAt(height + 1)),
+                () -> name() + " marks its folder at height " + height + ", before the switch");
+    }
+
     private void loaded(PublicKey key) {
         if (!keys.add(key)) return;
         fences++;
@@ -389,6 +424,7 @@ public final class SimNode extends Host {
         @Override
         public void restored(Restored restored) {
             speculatedHeight = 0;
+            membership = restored.membership();
             reached(restored.commit());
         }
 
@@ -407,6 +443,7 @@ public final class SimNode extends Host {
 
         @Override
         public void executed(ExecutedBlock block) {
+            membership = block.membership();
             reached(block.commit());
             if (block.height() > speculatedHeight) charge(block);
         }

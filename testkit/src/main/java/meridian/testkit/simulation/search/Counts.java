@@ -63,6 +63,11 @@ public record Counts(Map<Measure, Long> values) {
         DISPUTED_BLOCKS(Long::sum),
         /// Blocks of 1 MiB or more, which only a backlog makes.
         FULL_BLOCKS(Long::sum),
+        /// A node went back to the earlier release.
+        ROLLBACKS(Long::sum),
+        SWITCHES_UNDER_FAULTS(Long::sum),
+        /// Switches whose own block registered agents.
+        AGENTS_WITH_THE_SWITCH(Long::sum),
         SUSPENSIONS(Long::sum),
         NEW_BANKS(Long::sum),
         ACCOUNTS_OPENED(Long::sum),

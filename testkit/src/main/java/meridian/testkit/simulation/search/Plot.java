@@ -13,7 +13,8 @@ public enum Plot {
     OUTAGE,
     CEREMONY,
     OPENINGS,
-    FORKS;
+    FORKS,
+    UPGRADE;
 
     /// Runs a seed to its end.
     ///
@@ -43,6 +44,10 @@ public enum Plot {
                                         run.play().toMillis(),
                                 Counts.Measure.FINGERPRINT,
                                         run.consortium().network().fingerprint())));
+            }
+            case UPGRADE -> {
+                var run = new UpgradeRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
             }
             case OUTAGE -> {
                 var run = new OutageRun(seed);

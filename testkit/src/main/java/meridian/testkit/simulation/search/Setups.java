@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import meridian.client.ClientSettings;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.replica.follower.FollowerSettings;
@@ -27,10 +28,15 @@ final class Setups {
     private Setups() {}
 
     static Consortium draw(long seed, Dice dice, int extraBanks, boolean startsCold) {
+        return draw(seed, dice, Genesis.LATEST_RULES, extraBanks, startsCold);
+    }
+
+    static Consortium draw(long seed, Dice dice, int rules, int extraBanks, boolean startsCold) {
         double draw = dice.nextDouble();
         int faults = 1;
         while (draw >= SHARE_WITH_F_UP_TO[faults]) faults++;
         Consortium consortium = Simulation.withSeed(seed)
+                .rules(rules)
                 .cores(3 * faults + 1)
                 .standbys(dice.nextInt(3))
                 .watchers(dice.nextInt(3))
