@@ -6,6 +6,10 @@
  * keeps finalizing past the swap; those blocks are void. Each committee has one liar, who has
  * signed everything in both epochs, also after leaving office.
  *
+ * With SWITCH the epoch ends in the switch to new rules, and the same members stay. Each honest one
+ * runs the earlier release or this one, and changes between them until it has executed the switch.
+ * The earlier release knows of no ending, so its result at that height would be another.
+ *
  * Checked: the client never accepts two blocks for one height, or a void block, and no honest key
  * signs "two results" or "past the end".
  */
@@ -17,12 +21,19 @@
 #define SIGNERS_IN_OFFICE 2
 #define START_AFTER_END 3
 #define END_IS_CERTIFIED 4
+#define END_WHERE_EARLIER_STOPS 5
 #include "rules.h"
 
 #define MEMBERS 5
 #define KEYS 6 /* the last belongs to a liar who never has a seat */
 #define QUORUM 3
+#ifdef SWITCH
+#define SEATED(member, epoch) (member < 4)
+#else
 #define SEATED(member, epoch) (member < MEMBERS && member != (epoch == 0 -> 4 : 3))
+#endif
+/* The height at which the earlier release stops. Without the rule the epoch ends just below it. */
+#define FIRST_UNKNOWN (KEPT(END_WHERE_EARLIER_STOPS) -> last : last + 1)
 #define AT(epoch, height) ((epoch) * (HEIGHTS + 1) + (height))
 #define SIGNERS(epoch, height) (commits[AT(epoch, height)] | liars | BIT(MEMBERS))
 
@@ -31,6 +42,8 @@ byte last; /* the height of the block that executes the swap */
 
 byte epochOf[MEMBERS], executed[MEMBERS];
 byte commits[2 * (HEIGHTS + 1)]; /* the honest signers of each epoch's block at each height */
+
+byte earlier; /* the members that run the earlier release */
 
 bool clientFollowed; /* the client has accepted the epoch-ending certificate */
 byte accepted[2];    /* the heights that the client has accepted from each epoch */
@@ -48,6 +61,7 @@ inline countSigners(epoch, height) {
 /* A standby executes too, but signs only once it has a seat. */
 inline execute() {
   executed[m]++;
+  assert(!HAS(earlier, m) || executed[m] < last);
   WHEN(SEATED(m, epochOf[m]),
     assert(epochOf[m] == 1 || executed[m] <= last);
     ADD(commits[AT(epochOf[m], executed[m])], m))
@@ -75,7 +89,10 @@ init {
     if
     :: liars = BIT(0)
     :: liars = BIT(3) | BIT(4)
-    fi
+    fi;
+#ifdef SWITCH
+    earlier = BIT(MEMBERS) - 1
+#endif
   }
 end:
   do
@@ -85,9 +102,15 @@ end:
        if
        :: d_step {
             !HAS(liars, m) && executed[m] < HEIGHTS &&
+            (!HAS(earlier, m) || executed[m] + 1 < FIRST_UNKNOWN) &&
             NEEDS(STOP_AT_END, epochOf[m] == 1 || executed[m] < last) -> execute()
           }
-       :: d_step { !HAS(liars, m) && epochOf[m] == 0 -> enterNextEpoch() }
+       :: d_step { !HAS(liars, m) && !HAS(earlier, m) && epochOf[m] == 0 -> enterNextEpoch() }
+#ifdef SWITCH
+       :: d_step {
+            HAS(earlier, m) || executed[m] < last -> earlier = earlier ^ BIT(m)
+          }
+#endif
        :: else
        fi;
        m = 0; h = 0

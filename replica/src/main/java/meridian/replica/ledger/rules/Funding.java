@@ -45,7 +45,7 @@ final class Funding {
         if (!approvals.suffice(funding, law)) return Outcome.NOT_APPROVED;
         long slot = accounts.find(funding.account().key());
         boolean issue = funding.kind() == Kind.ISSUE;
-        Outcome outcome = issue ? checkIssue(slot, funding, law) : checkRedemption(slot, funding);
+        Outcome outcome = issue ? checkIssue(slot, funding.amount()) : checkRedemption(slot, funding);
         if (outcome != Outcome.APPLIED) return outcome;
         if (!law.isFirstVersion() && settled.size() >= law.get(Parameter.FUNDING_REFERENCES))
             return Outcome.QUOTA_EXCEEDED;
@@ -57,11 +57,9 @@ final class Funding {
         return Outcome.APPLIED;
     }
 
-    private Outcome checkIssue(long slot, Operation.Funding issue, Law law) {
+    private Outcome checkIssue(long slot, long amount) {
         Outcome payee = accounts.asPayee(slot);
-        if (payee != Outcome.APPLIED) return payee;
-        if (law.barsCreditsTo(issue.account().key())) return Outcome.PAYEE_BANK_SUSPENDED;
-        return issue.amount() > Long.MAX_VALUE - supply ? Outcome.OVERFLOW : payee;
+        return payee == Outcome.APPLIED && amount > Long.MAX_VALUE - supply ? Outcome.OVERFLOW : payee;
     }
 
     private Outcome checkRedemption(long slot, Operation.Funding redemption) {
