@@ -70,7 +70,7 @@ public final class Registration {
         for (Bank bank : state.roster().banks()) AgentKey.ownOf(bank).forEach(key -> dropOwn(wanted, key, bank, file));
         AgentRegister register = registerOf(state);
         List<AgentEntry> entries = AgentPlan.entries(register, wanted, moveDay, !state.hasNewForms());
-        var _ = register.with(entries); // Refuses more than it can hold.
+        register.with(entries).requireRoomForAdmissions();
         return AgentPlan.inParts(entries);
     }
 
