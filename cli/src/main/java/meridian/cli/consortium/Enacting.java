@@ -45,12 +45,12 @@ final class Enacting {
 
     /// @param mayLeaveAgents whether to switch although the register would lack the agents of the folder's directory
     void run(boolean mayLeaveAgents) throws IOException, InterruptedException {
-        MembershipState state = OwnNodes.stateOf(cluster);
+        OwnNodes.Reading now = OwnNodes.readingOf(cluster);
+        MembershipState state = now.state();
         Change.SwitchRules rules =
                 switches.isEmpty() ? null : switches.getFirst().rules();
         int version = rules == null ? NewForms.RULES : rules.version();
-        boolean isDue = rules != null
-                && (state.rules().version() != version || switches.getFirst().delay() == null);
+        boolean isDue = rules != null && !isEnacted(version, now);
         if (rules == null && !NewForms.holdUnder(state.rules().version())) {
             throw new CommandFailure("the register of agents begins with version " + NewForms.RULES
                     + " of the rules; enact this together with 'meridian propose rules " + NewForms.RULES + "'");
@@ -58,7 +58,7 @@ final class Enacting {
         var stated = new TreeMap<String, Readiness.Statement>();
         switches.forEach(copy -> copy.signers().forEach((bank, signer) -> stated.put(bank, signer.readiness())));
         Readiness readiness = Readiness.of(cluster, version, stated);
-        if (isDue && version > state.rules().before())
+        if (isDue && version > state.rules().at(now.height()))
             readiness.check(state.roster()).forEach(Terminal::note);
         if (isDue && agents.isEmpty() && !mayLeaveAgents) Registration.requireNoneLeftOut(cluster, state, version);
         List<Act.Governance> parts = partsUnder(state.roster());
@@ -72,6 +72,15 @@ final class Enacting {
             if (isSoon || !parts.isEmpty()) awaitSwitch(nodes, version, parts, rules != null);
             for (Act.Governance part : parts) register(nodes, part);
         }
+    }
+
+    /// A switch by another proposal counts only once it has come, since this one may be meant to move it.
+    private boolean isEnacted(int version, OwnNodes.Reading now) {
+        var rules = now.state().rules();
+        return rules.version() == version
+                && (rules.at(now.height()) == version
+                        || switches.getFirst().proposals().stream()
+                                .anyMatch(rung -> Ladder.heightOf(rung) == rules.fromHeight()));
     }
 
     /// Before anything is enacted, so that no switch goes ahead of agents that lack approvals.

@@ -128,8 +128,7 @@ final class NodeChanges {
     private void takeUp(Edit edit) throws IOException, InterruptedException {
         if (isRunning()) new Processes(cluster).requireRestartable(node);
         edit.make();
-        var restart = new NodeRestart(cluster, node);
-        if (isRunning() || restart.isUnfinished()) restart.run();
+        new NodeRestart(cluster, node).run(false);
     }
 
     private ChangingKey identityKey() {
@@ -246,7 +245,7 @@ final class NodeChanges {
         Predicate<MembershipState> isInForce = state -> isDone.test(act, state);
         var restart = new NodeRestart(cluster, node);
         if (isRunning()) new Processes(cluster).requireRestartable(node);
-        boolean wasRunning = isRunning() || restart.isUnfinished();
+        boolean wasRunning = isRunning();
         try (var nodes = new OwnNodes(cluster)) {
             Predicate<MembershipState> lists =
                     state -> isListed.test(state.roster().requireNode(node.name()));
@@ -261,14 +260,14 @@ final class NodeChanges {
                     if (!nodes.show(isInForce)) throw refusal;
                 }
                 edit.make();
-                if ((wasRunning || isRunning()) && !restart.run()) return;
+                if (!restart.run(wasRunning)) return;
                 if (nodes.awaitState(isInForce)) {
                     if (!isPrinted) Terminal.out().println("in force: " + change.describe());
                     return;
                 }
                 boolean wasListed = nodes.show(lists);
                 undo.make();
-                if (wasRunning || isRunning()) restart.run();
+                restart.run(wasRunning);
                 if (wasListed) break;
             }
         }

@@ -24,13 +24,22 @@ record NodeRestart(Cluster cluster, Entry node) {
     private static final List<String> INITS =
             List.of("tini", "tini-static", "docker-init", "dumb-init", "catatonit", "podman-init");
 
-    /// Returns false if the restart comes only after this command, which must then end at once.
-    boolean run() throws IOException, InterruptedException {
-        Optional<ProcessHandle> holder = new Processes(cluster).find(node).filter(NodeRestart::holdsUpThisContainer);
-        if (holder.isPresent()) {
-            stopAfterThisCommand(holder.get());
+    /// Restarts the node if it runs, or did when an earlier restart began. Returns false if that can come only after
+    /// this command, which must then end at once.
+    ///
+    /// @param wasRunning when this command began
+    boolean run(boolean wasRunning) throws IOException, InterruptedException {
+        Optional<ProcessHandle> process = new Processes(cluster).find(node);
+        if (process.filter(NodeRestart::holdsUpThisContainer).isPresent()) {
+            stopAfterThisCommand(process.get());
             return false;
         }
+        if (process.isEmpty() && answers()) {
+            Terminal.note(node
+                    + " runs out of this command's reach, as in another container. It is cut off until you restart it");
+            return false;
+        }
+        if (process.isEmpty() && !wasRunning && !isUnfinished()) return true;
         DurableFiles.replace(note(), new byte[0]);
         new Processes(cluster).stop(List.of(node));
         new Startup(cluster).startListening(List.of(node));
@@ -38,7 +47,13 @@ record NodeRestart(Cluster cluster, Entry node) {
         return true;
     }
 
-    boolean isUnfinished() {
+    private boolean answers() throws IOException {
+        try (var nodes = new OwnNodes(cluster)) {
+            return nodes.overviewOf(node).isPresent();
+        }
+    }
+
+    private boolean isUnfinished() {
         return Files.exists(note());
     }
 

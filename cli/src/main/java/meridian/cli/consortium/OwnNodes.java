@@ -60,8 +60,12 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     static MembershipState stateOf(Cluster cluster) throws IOException {
+        return readingOf(cluster).state();
+    }
+
+    static Reading readingOf(Cluster cluster) throws IOException {
         try (var nodes = new OwnNodes(cluster)) {
-            return nodes.newest().state();
+            return nodes.newest();
         }
     }
 
