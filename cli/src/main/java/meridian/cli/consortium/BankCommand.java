@@ -6,6 +6,7 @@ import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.RemovedNodes;
 import meridian.protocol.act.Change;
 import meridian.protocol.crypto.PublicKey;
@@ -126,7 +127,7 @@ public final class BankCommand extends CommandGroup {
             @Mixin Carriage.Sequel sequel,
             @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
-        if (!carriage.isByFile() && RemovedNodes.has(bank.dir.open(), node)) return;
+        if (!carriage.isByFile() && Cluster.existsIn(bank.dir.dir()) && RemovedNodes.has(bank.dir.open(), node)) return;
         OwnBank own = bank.owning(node);
         if (sequel.isAskedFor(carriage)) {
             var _ = Carriage.Sequel.require(own, roster -> roster.node(node) == null);

@@ -65,10 +65,9 @@ final class Enacting {
         // One of an earlier release would refuse the agents, and never show the switch.
         var ready = cluster.nodes().stream().filter(readiness::isSeenReady).toList();
         try (var nodes = new OwnNodes(cluster, ready.isEmpty() ? cluster.nodes() : ready)) {
-            if (isDue) schedule(nodes, state.roster());
-            else if (rules != null) Terminal.note("The switch to version " + version + " has been enacted already");
-            Duration delay = switches.isEmpty() ? null : switches.getFirst().delay();
-            boolean isSoon = delay != null && delay.compareTo(WORTH_WAITING) <= 0 && !ready.isEmpty();
+            if (!isDue && rules != null)
+                Terminal.note("The switch to version " + version + " has been enacted already");
+            boolean isSoon = isDue && schedule(nodes, state.roster()).compareTo(WORTH_WAITING) <= 0 && !ready.isEmpty();
             if (isSoon || !parts.isEmpty()) awaitSwitch(nodes, version, parts, rules != null);
             for (Act.Governance part : parts) register(nodes, part);
         }
@@ -91,19 +90,22 @@ final class Enacting {
                 .toList();
     }
 
-    /// A rung can pass on its way to a block, if the load rises.
-    private void schedule(OwnNodes nodes, Roster roster) throws InterruptedException {
+    /// Returns how far off the switch is. A rung can pass on its way to a block, if the load rises.
+    private Duration schedule(OwnNodes nodes, Roster roster) throws InterruptedException {
         Motion motion = switches.getFirst();
         Duration delay = motion.delay();
         for (int tries = 1; ; tries++) {
+            OwnNodes.Pace pace = nodes.pace();
             Proposal rung = delay == null
                     ? motion.proposals().getFirst()
-                    : Ladder.firstFrom(nodes.heightIn(delay), motion.proposals())
+                    : Ladder.firstFrom(pace.heightIn(delay), motion.proposals())
                             .orElseThrow(() -> new CommandFailure(
                                     "the ledger has passed every height that this proposal allows; propose it again"));
             try {
                 nodes.enact(Motion.actOf(switches, rung, roster, domain));
-                return;
+                Duration left = pace.timeTo(Ladder.heightOf(rung));
+                Terminal.note("At the present pace that is in about " + left.toSeconds() + " s");
+                return left;
             } catch (CommandFailure refusal) {
                 boolean hasPassed = nodes.newest().height() + 1 >= Ladder.heightOf(rung);
                 if (delay == null || !hasPassed || tries == MAX_RUNGS_TRIED) throw refusal;

@@ -74,6 +74,8 @@ final class NodeChanges {
     }
 
     NodeChanges(OwnBank own, String name) {
+        if (own.isOffline())
+            throw new CommandFailure("run this in the folder of " + name + ", or sign it here with --out FILE");
         this.cluster = own.cluster();
         this.own = own;
         this.node = cluster.node(name);

@@ -121,14 +121,25 @@ public final class OwnNodes implements AutoCloseable {
         }
     }
 
-    /// The height that the ledger will have after this time, at the pace of the next two seconds.
-    long heightIn(Duration delay) throws InterruptedException {
+    /// Where the ledger is, and how fast it goes.
+    record Pace(long height, double blocksPerSecond) {
+        long heightIn(Duration delay) {
+            return height + (long) Math.ceil(blocksPerSecond * delay.toSeconds());
+        }
+
+        Duration timeTo(long later) {
+            return Duration.ofSeconds(Math.round((later - height) / blocksPerSecond));
+        }
+    }
+
+    /// Over the next two seconds.
+    Pace pace() throws InterruptedException {
         long before = newest().height();
         long startNanos = System.nanoTime();
         Thread.sleep(TIMEOUT);
         long after = newest().height();
         if (after <= before) throw noProgress();
-        return after + (long) Math.ceil((double) (after - before) * delay.toNanos() / (System.nanoTime() - startNanos));
+        return new Pace(after, (after - before) * 1e9 / (System.nanoTime() - startNanos));
     }
 
     /// Whether any node executes a block within two seconds, in which even an idle ledger makes several.
