@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Survey;
 import meridian.protocol.json.Json;
+import meridian.protocol.proof.RosterFile;
 import meridian.testkit.live.Launcher.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ class SigningTogetherTest extends CeremonySandbox {
         var signers = new ArrayList<Callable<Result>>();
         for (String bank : banks) {
             Path folder = OwnFolder.of(cluster(), bank, root);
+            Files.createFile(folder.resolve(RosterFile.RESTART_PENDING));
             signers.add(() -> {
                 try {
                     return Launcher.run("restart", "sign", plan, "--dir", folder);
