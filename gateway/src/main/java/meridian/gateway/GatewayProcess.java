@@ -122,7 +122,7 @@ public final class GatewayProcess implements AutoCloseable {
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
-        leaving = () -> leave(http, host);
+        leaving = () -> leave(api, http, host);
 
         Supplier<Directory> whole = () -> orRefuse(() -> directory.whenRead(known.roster()));
         for (HostedBank bank : settings.banks())
@@ -267,8 +267,9 @@ public final class GatewayProcess implements AutoCloseable {
         leaving.run();
     }
 
-    private void leave(HttpServer http, GatewayHost host) {
+    private void leave(Api api, HttpServer http, GatewayHost host) {
         long startNanos = System.nanoTime();
+        api.failHealth();
         CompletableFuture<Void> drained = http.drain(LAST_ANSWERS.minusNanos(System.nanoTime() - startNanos));
         long leftNanos = LAST_CALLS.toNanos() - (System.nanoTime() - startNanos);
         drained.copy().completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS).join();

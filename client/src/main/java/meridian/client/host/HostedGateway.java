@@ -101,6 +101,11 @@ public final class HostedGateway implements AutoCloseable {
         return gateway;
     }
 
+    /// For how long its loop has had work without finishing any.
+    public Duration still() {
+        return loop.still();
+    }
+
     public Path dataFolder() {
         return data;
     }

@@ -44,6 +44,7 @@ public final class Api {
     private final Map<Token, String> banks;
     private final Map<Token, Caller> callers = new ConcurrentHashMap<>();
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
+    private volatile boolean isStopping;
 
     /// `loopback` says whether only this machine can call. `banks` names each token's bank, to whose share of the
     /// server its requests are charged.
@@ -71,6 +72,20 @@ public final class Api {
         api.add("POST", "/v1/transfers", List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes::rehearse);
         api.serve(Map.of(token, caller));
         return api;
+    }
+
+    /// The process is about to stop, so callers should go elsewhere. It still serves them.
+    public void failHealth() {
+        isStopping = true;
+    }
+
+    boolean isStopping() {
+        return isStopping;
+    }
+
+    /// Those that have started.
+    List<Tenant> tenants() {
+        return List.copyOf(tenants.values());
     }
 
     public Routes routes() {

@@ -68,7 +68,7 @@ final class MixedOperations {
     private void logIfPrivileged(Operation operation) {
         boolean isByTreasury = operation.kind() == Kind.CANCEL && call.caller().may(Scope.TREASURY);
         if (!isByTreasury && Scope.of(operation.kind()) != Scope.TREASURY) return;
-        Audit.log(call.caller().name(), describe(operation), Audit.ASKED);
+        Audit.ask(call.caller().name(), describe(operation));
         privileged.add(operation.id());
     }
 

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import meridian.client.GatewayStatus;
 import meridian.client.store.BackupStatus;
 import meridian.gateway.access.Scope;
@@ -13,6 +14,7 @@ import meridian.server.http.HttpError;
 import meridian.server.http.Response;
 import meridian.server.http.Routes.Handler;
 import meridian.server.metrics.Build;
+import meridian.server.metrics.Liveness;
 import meridian.server.metrics.Metrics;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -24,8 +26,13 @@ final class OperatorRoutes {
         api.routes()
                 .get(
                         "/health",
-                        Handler.immediate(_ ->
-                                health(api.banks().stream().map(api::tenant).toList())));
+                        Handler.immediate(_ -> health(
+                                api, api.banks().stream().map(api::tenant).toList())));
+        Liveness.addTo(
+                api.routes(),
+                () -> api.tenants().stream()
+                        .collect(Collectors.toMap(
+                                Tenant::name, tenant -> tenant.hosted().still())));
         api.routes().get("/health/{bank}", Handler.immediate(request -> healthOf(api, request.pathParameter("bank"))));
         api.routes()
                 .get(
@@ -49,12 +56,13 @@ final class OperatorRoutes {
     /// For a load balancer, which must not drop a process for all its banks because one cannot pay.
     private static Response healthOf(Api api, String bank) {
         if (!api.banks().contains(bank)) throw new HttpError(404, "unknown_bank", "this process serves no such bank");
-        return health(List.of(api.tenant(bank)));
+        return health(api, List.of(api.tenant(bank)));
     }
 
     /// Green only if every one of these banks can pay. The code is the first bank's problem, and the message has them
     /// all.
-    private static Response health(Collection<Tenant> tenants) {
+    private static Response health(Api api, Collection<Tenant> tenants) {
+        if (api.isStopping()) throw new HttpError(503, "stopping", "the gateway is stopping");
         var codes = new ArrayList<String>();
         var messages = new ArrayList<String>();
         for (Tenant tenant : tenants) {

@@ -438,6 +438,14 @@ paths:
       responses:
         "200": { description: The bank can pay through it. }
         default: { $ref: "#/components/responses/Error" }
+  /livez:
+    get:
+      operationId: getLiveness
+      summary: Whether the process works, with or without a quorum, for a supervisor
+      security: []
+      responses:
+        "200": { description: No bank's loop is stuck. }
+        "503": { $ref: "#/components/responses/Error" }
   /metrics:
     get:
       operationId: getMetrics

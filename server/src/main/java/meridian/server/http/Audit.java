@@ -6,17 +6,23 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.protocol.flow.TokenBucket;
 import meridian.server.http.Routes.Handler;
+import meridian.server.process.JsonLog;
 
 /// The log of privileged calls: who asked for what, and what came of it. A call is logged before it is acted on too,
 /// so that a crash cannot hide it. Its records have the source `meridian.audit`.
 public final class Audit {
-    public static final String ASKED = "asked";
-
     private static final System.Logger LOG = System.getLogger("meridian.audit");
     private static final Duration BURST = Duration.ofSeconds(100);
     private static final Map<String, TokenBucket> DENIALS = new ConcurrentHashMap<>();
 
     private Audit() {}
+
+    /// Logs a call that is about to be acted on, or refuses it if the log could not keep the record.
+    public static void ask(String who, String what) {
+        if (!JsonLog.hasRoomForAudit())
+            throw new HttpError(503, "unavailable", "the audit log is not being read, so this request did nothing");
+        log(who, what, "asked");
+    }
 
     /// `who` is the name of a token, never its secret.
     public static void log(String who, String what, String outcome) {
@@ -35,7 +41,7 @@ public final class Audit {
     public static Handler logging(String who, Handler handler) {
         Handler logged = request -> {
             String what = request.method() + " " + request.path();
-            log(who, what, ASKED);
+            ask(who, what);
             return Handler.start(handler, request).whenComplete((response, failure) -> {
                 int status = failure == null ? response.status() : HttpError.statusOf(failure);
                 log(who, what, "answered " + status);
