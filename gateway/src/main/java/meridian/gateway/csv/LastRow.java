@@ -13,6 +13,10 @@ final class LastRow {
     private static final Set<String> NAMING =
             Set.of("from", "to", "account", "target", "identifier", "deadline_ms", "reference");
 
+    /// The same holds for what qualifies a directory's row, which means another customer without it too.
+    private static final Set<String> QUALIFYING =
+            Set.of("system", "agent", "branch", "issuer", "scheme", "account_type");
+
     /// Left empty, these stand for a default that may be the opposite of what was written.
     private static final Set<String> DEFAULTING = Set.of("action", "currency", "linked");
 
@@ -59,10 +63,12 @@ final class LastRow {
         boolean lacksATerm =
                 header.names().stream().skip(width).anyMatch(name -> !name.isEmpty() && !name.startsWith("#"));
         if (earlierRows == 0 && lacksATerm) return "it has fewer cells than the header";
+        if (header.names().stream().skip(width).anyMatch(QUALIFYING::contains))
+            return "it has fewer cells than the header";
         if (isQuoted || width > header.namedWidth()) return null;
         String name = header.names().get(width - 1);
         String longer = "its last cell, " + Cells.quote(cell) + ", could be part of a longer one";
-        if (NAMING.contains(name)) return longer;
+        if (NAMING.contains(name) || QUALIFYING.contains(name)) return longer;
         if (sum != null && sum.column().equals(name)) return sum.isVouchedFor() || isWholeAmount() ? null : longer;
         if (DEFAULTING.contains(name) && cell.isEmpty()) return "it ends where its " + name + " would be";
         boolean othersAgree = earlierRows >= ROWS_THAT_SET_A_LENGTH && lengths.cardinality() == 1;

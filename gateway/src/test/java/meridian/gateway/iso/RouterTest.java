@@ -277,6 +277,19 @@ class RouterTest {
         assertTrue(said.contains("row 3") && said.contains(cause), said);
     }
 
+    /// Cut anywhere, the last row would be another customer's, or every branch's.
+    @Test
+    void aFileThatIsCutAmongItsQualifiersIsRefused() throws IOException {
+        String header = "type,identifier,target,#name,agent,branch\nbic,TESTGB22,$1\naccount,1,$1-1,";
+        String rest = "Ann,990001,12";
+        for (int length = 0; length <= rest.length(); length++) {
+            Files.writeString(file, filled(header) + rest.substring(0, length));
+            String said = assertThrows(Invalid.class, () -> Directory.read(file, roster))
+                    .explanation();
+            assertTrue(said.contains("looks cut off"), said);
+        }
+    }
+
     private void assertBothSides(String currency, String agent, String account, String expected) {
         var router = new Router(Directory.read(file, roster), currency);
         Route to = route("", Shorthand.party("Dbtr", "member=$0", "id=$0-1") + Shorthand.party("Cdtr", agent, account));
