@@ -8,6 +8,7 @@ import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.client.Reasons;
+import meridian.client.core.failover.Departure;
 import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Letter;
 import meridian.client.core.failover.Spare;
@@ -75,6 +76,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Forks forks;
     final Rosters rosters;
     final Agents agents;
+    final Departure departure;
 
     private final Environment environment;
     private final Loop loop;
@@ -117,8 +119,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         guests = new Guests(environment, tenure, fitness, reads);
+        departure = new Departure(loop, tenure, fitness, spare, guests);
         balances = new Balances(loop, certificates, early, floor, queries);
-        receipts = new Receipts(loop, certificates, queries, proven, early);
+        receipts = new Receipts(loop, certificates, queries, proven, early, tenure);
         agents = new Agents(environment, queries, this::agentsChanged);
         rosters = new Rosters(
                 environment, certificates, floor, fitness, queries, reads, tenure, agents, this::rosterChanged);

@@ -15,6 +15,7 @@ import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
 import meridian.client.Feed;
+import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
@@ -335,9 +336,25 @@ public final class Gateway implements Receiver {
     /// another gateway began and did not finish.
     public CompletableFuture<GatewayStatus> takeOver(Duration timeout) {
         return call(timeout, deadline -> {
+            engine.departure.callOff();
             engine.tenure.takeOver();
             return engine.reads.onceOpen(deadline, () -> completedFuture(engine.status()));
         });
+    }
+
+    /// Prepares a planned stop, and completes by the timeout at the latest. By then the writes that were open have
+    /// their answers, and a writer has passed its bank to a spare, if one is ready. A spare tells its writer
+    /// that it leaves. Either still serves calls afterwards. A second call waits only for the first.
+    public CompletableFuture<GatewayStatus> handOver(Duration timeout) {
+        if (status().state() == GatewayState.STOPPED) return completedFuture(status());
+        long deadline = deadlineNanos(timeout);
+        // An empty write comes back once the loop has taken those before it.
+        var over = new CompletableFuture<GatewayStatus>();
+        var _ = submit(new byte[0], timeout)
+                .thenRun(() -> loop.post(() -> {
+                    var _ = engine.departure.begin(deadline).thenRun(() -> over.complete(status()));
+                }));
+        return over;
     }
 
     /// Has no effect, since no answer rests on how many gateways a bank runs.

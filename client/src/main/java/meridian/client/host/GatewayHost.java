@@ -35,6 +35,9 @@ public final class GatewayHost implements AutoCloseable {
     @Override
     public void close() {
         synchronized (gateways) {
+            for (HostedGateway gateway : gateways) {
+                var _ = gateway.handOver();
+            }
             gateways.forEach(HostedGateway::close);
         }
         signers.close();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import meridian.client.GatewayState;
 import meridian.client.UnavailableException;
@@ -31,6 +32,7 @@ import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
 import meridian.transport.loop.SocketLoop;
 import meridian.transport.network.TlsNetwork;
+import org.jspecify.annotations.Nullable;
 
 /// A [Gateway] with its loop, its connections and its data folder. A failure stops the gateway, never the process
 /// that embeds it.
@@ -39,6 +41,7 @@ public final class HostedGateway implements AutoCloseable {
 
     /// How long one list of addresses has to bring a quorum, before the other is tried.
     private static final Duration TURN = Duration.ofSeconds(3);
+    private static final Duration HAND_OVER = Duration.ofMillis(1500);
 
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
@@ -56,6 +59,7 @@ public final class HostedGateway implements AutoCloseable {
     private volatile TlsNetwork network;
     private PublicKey gatewayKey;
     private boolean closed;
+    private @Nullable CompletableFuture<?> leaving;
 
     HostedGateway(
             GatewayConfig config, RocksResources resources, Groups groups, SignatureScheme scheme, Executor signers) {
@@ -163,10 +167,21 @@ public final class HostedGateway implements AutoCloseable {
         loop.post(() -> network.update(known));
     }
 
-    /// Whoever still waits is answered `pending`. Do not call it from code chained to the gateway's futures.
+    /// Begins what [#close] begins with, so that several gateways can do it together.
+    synchronized CompletableFuture<?> handOver() {
+        if (closed || failure.isDone()) return CompletableFuture.completedFuture(true);
+        if (leaving == null)
+            leaving = gateway.handOver(HAND_OVER)
+                    .completeOnTimeout(gateway.status(), HAND_OVER.toMillis(), TimeUnit.MILLISECONDS);
+        return leaving;
+    }
+
+    /// [Hands over][Gateway#handOver] first, for a second and a half at most. Whoever still waits then is answered
+    /// `pending`. Do not call it from code chained to the gateway's futures.
     @Override
     public synchronized void close() {
         if (closed) return;
+        handOver().join();
         closed = true;
         opened.completeExceptionally(new UnavailableException("the gateway was closed"));
         network.close();

@@ -217,7 +217,9 @@ final class HistoryReads {
         long height = found.get().height();
         Optional<Anchor> anchor = Optional.ofNullable(search.known)
                 .filter(known -> known.commit().height() == height)
-                .or(() -> chain.anchor(height, epochs.get()));
+                .or(() -> found.get().finding() instanceof Finding.BatchAt
+                        ? chain.bestAnchor(height, epochs.get())
+                        : chain.anchor(height, epochs.get()));
         anchor.ifPresent(proof -> search.asker.answer(proof, found.get().finding()));
         return anchor.isPresent();
     }

@@ -27,6 +27,11 @@ public record ChainView(BlockReader blocks, @Nullable Certificate<Commit> newest
         return restart == null ? anchor(height) : Anchors.under(blocks, height, restart);
     }
 
+    /// The same, or else from a certificate nearby, since the way down from a restart may lead through lost blocks.
+    public Optional<Anchor> bestAnchor(long height, EpochChain epochs) {
+        return anchor(height, epochs).or(() -> anchor(height));
+    }
+
     public Optional<StoredBlock> block(long height) {
         return Optional.ofNullable(blocks.read(height)).map(StoredBlock::decode);
     }

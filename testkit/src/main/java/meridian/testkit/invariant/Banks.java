@@ -58,6 +58,10 @@ public final class Banks {
             CERTIFIED_IS_TRUE.require(
                     await == Await.FIRST || !answer.basis().isEarly(),
                     () -> "a caller who waits for COMMITs got " + answer);
+            if (answer.appliedAt().isPresent() && answer.height() > checker.certifiedHeight()) {
+                CERTIFIED_IS_TRUE.require(await == Await.FIRST, () -> "a caller who waits for COMMITs got " + answer);
+                checker.answeredEarly(answer.height(), checker.early().anyGradeAt(answer.height()));
+            }
             recordOf(bank).answered(attempt, answer, certifiedHeightFor(answer));
             if (await == Await.FIRST && answer.status().isCertified() && !answer.replayed())
                 checker.early().answered(answer.basis());

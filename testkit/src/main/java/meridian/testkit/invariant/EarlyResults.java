@@ -61,6 +61,13 @@ public final class EarlyResults {
         answers.merge(basis, 1L, Long::sum);
     }
 
+    /// For a conflict, which names no certificate.
+    Basis anyGradeAt(long height) {
+        Certified certified = byHeight.get(height);
+        if (certified == null) throw Promise.CERTIFIED_IS_TRUE.broken("height " + height + " has no certificate");
+        return certified.grades.iterator().next();
+    }
+
     /// The result that an early answer claims to rest on.
     Commit require(long height, Basis grade) {
         Certified certified = byHeight.get(height);

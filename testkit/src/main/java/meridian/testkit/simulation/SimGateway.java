@@ -128,6 +128,15 @@ public final class SimGateway extends Host {
         next.listen(core());
     }
 
+    /// Begins a planned stop, and leaves the process running.
+    public void handOver() {
+        if (!isUp()) return;
+        note("hands over");
+        process().run(() -> {
+            var _ = core().handOver(CALL_TIMEOUT);
+        });
+    }
+
     public void hangIndex() {
         note("has its index hang");
         if (index != null) index.hang();

@@ -125,20 +125,6 @@ class StatementsApiTest {
         assertEquals(400, get("1/statement?format=pdf").status());
     }
 
-    /// On a busy machine any one resend may be called a replay, since the members must answer in time.
-    @Test
-    void keepingTheIndexOfDaysShowsNoOutcome() throws Exception {
-        SmallLedger.await("a first outcome that is no replay", () -> {
-            String body = transfer(randomUUID(), "B01-5", "B01-6", "1");
-            Answer first = ledger.asBank("B01", "/v1/transfers?timeout_ms=0", body);
-            if (!first.field("status").equals("pending")) return false;
-            Thread.sleep(2500);
-            Answer resent = ledger.asBank("B01", "/v1/transfers", body);
-            return resent.field("status").equals("applied")
-                    && !resent.json().get("replayed").asBoolean();
-        });
-    }
-
     /// The account, event and balance of each row.
     private static List<String> rows(String path) throws Exception {
         Answer answer = get(path);

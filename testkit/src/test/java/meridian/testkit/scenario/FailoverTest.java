@@ -329,9 +329,10 @@ class FailoverTest {
         var ofSpare = consortium.network().hold(sent -> sent.isFrom(spare) && sent.carries(ClientMessage.Submit.class));
         var ofWriter =
                 consortium.network().hold(sent -> sent.isFrom(writer) && sent.carries(ClientMessage.Submit.class));
-        var first = spare.submit(transfer(1), null, ofSeconds(5));
         writer.start();
-        consortium.runFor(ofSeconds(2));
+        consortium.runFor(ofMillis(500));
+        var first = spare.submit(transfer(1), null, ofSeconds(5));
+        consortium.runFor(ofMillis(1500));
         ofSpare.end();
         await(first);
         consortium.runFor(ofSeconds(1));

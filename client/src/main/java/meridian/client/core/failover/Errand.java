@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
 sealed interface Errand extends Writable {
     int MAX_REASON_BYTES = 64;
 
+    /// From a writer that is leaving. A spare of release 3.0.0 reads it as an empty question, and so [#DECLINE]s.
+    Errand TAKE_OVER = new AskShown(Long.MAX_VALUE, List.of());
+
+    /// From a spare that will not take over, because it is leaving. A writer of release 3.0.0 has no such question
+    /// open.
+    Errand DECLINE = new WereShown(Long.MAX_VALUE, new BitSet());
+
     Variants<Errand> VARIANTS = new Variants<Errand>("errand")
             .with(1, Submit.class, Submit::read)
             .with(2, Submitted.class, in -> new Submitted(in.u64(), in.list(Submission.MAX_OPERATIONS, Run::read)))

@@ -28,7 +28,10 @@ final class Failover {
     private static final int RISES_IN_A_STALL = 2;
 
     /// A longer silence was a failure, and says nothing of how the other gateway runs.
-    private static final long LATEST_NANOS = 2_000_000_000L;
+    static final long LATEST_NANOS = 2_000_000_000L;
+
+    /// A host that is short of CPU pauses for longer than a healthy one. Its writer is still replaced within a second.
+    static final Duration MOST_LATENESS = Duration.ofMillis(600);
 
     /// A writer takes a list in one step, during which it replies to nothing. This allows for code not yet compiled.
     private static final long NANOS_PER_OPERATION = 10_000;
@@ -48,8 +51,7 @@ final class Failover {
 
     private final Backoff patience = new Backoff(Duration.ofMillis(100), Duration.ofMillis(1600));
 
-    /// A host that is short of CPU pauses for longer than a healthy one. Its writer is still replaced within a second.
-    private final Allowance lateness = new Allowance(Duration.ofMillis(600));
+    private final Allowance lateness = new Allowance(MOST_LATENESS);
 
     /// It does not pay to take over sooner than a takeover takes, which on a crawling ledger is seconds.
     private final Allowance cost = new Allowance(Duration.ofSeconds(4));
@@ -63,6 +65,7 @@ final class Failover {
     private long openedNanos;
     private long takeoverNanos;
     private @Nullable Probe unanswered;
+    private @Nullable Probe latest;
     private @Nullable Probe lastStraw;
     private boolean knowsOfNoWriter;
     private boolean isStalled;
@@ -70,13 +73,15 @@ final class Failover {
     private long ledgerHeight;
     private int risesInStall;
 
-    /// The oldest probe that reached a quorum is the one to wait for.
+    /// The oldest probe that reached a quorum is the one to wait for. A later one may show that the writer has gone.
     void probed(long serial, long nowNanos) {
-        if (unanswered == null || unanswered.quorumAfterNanos < 0) unanswered = new Probe(serial, nowNanos);
+        latest = new Probe(serial, nowNanos);
+        if (unanswered == null || unanswered.quorumAfterNanos < 0) unanswered = latest;
     }
 
     void receipt(Peer.Node member, long serial, boolean toWriter, Committee committee, long nowNanos) {
-        Probe probe = unanswered;
+        if (unanswered == null) return;
+        Probe probe = unanswered.serial == serial ? unanswered : latest;
         if (probe == null || probe.serial != serial || committee.seatOf(member.name()) == Committee.NO_SEAT) return;
         if (!probe.receipts.add(member)) return;
         if (probe.receipts.size() == committee.quorum()) probe.quorumAfterNanos = nowNanos - probe.sentNanos;
@@ -112,7 +117,8 @@ final class Failover {
     }
 
     /// @param handedOver how many operations the writer has been sent in long lists, and may be busy with
-    boolean hasWriterFailed(int handedOver, long nowNanos) {
+    /// @param leastNanos how long a writer that the members still know may be silent in any case
+    boolean hasWriterFailed(int handedOver, long leastNanos, long nowNanos) {
         if (!isCalm && nowNanos - takeoverNanos > CALM_NANOS) {
             isCalm = true;
             patience.reset();
@@ -123,7 +129,7 @@ final class Failover {
         if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         if (knowsOfNoWriter && isCalm) return true;
         long allowedNanos = Math.max(patienceNanos, Math.max(lateness.nanos(nowNanos), cost.nanos(nowNanos)));
-        allowedNanos = Math.max(allowedNanos, duel.nanos(nowNanos));
+        allowedNanos = Math.max(allowedNanos, Math.max(leastNanos, duel.nanos(nowNanos)));
         allowedNanos += Math.min(handedOver, Submission.MAX_OPERATIONS) * NANOS_PER_OPERATION;
         return nowNanos - unanswered.sentNanos >= Math.max(allowedNanos, RECEIPT_TIMES * unanswered.quorumAfterNanos);
     }
@@ -145,7 +151,8 @@ final class Failover {
         isOpening = false;
     }
 
-    /// The opening of a gateway that starts deposes nobody, but shows as well as any what a takeover would cost.
+    /// The opening of a gateway that starts, or was asked, is no verdict, but shows as well as any what a takeover
+    /// would cost.
     void opened(long nowNanos) {
         isOpening = true;
         openedNanos = nowNanos;

@@ -41,6 +41,7 @@ final class Forwards {
     private final Floor floor;
     private final Callers callers;
     private final EarlyCertificates early;
+    private final Runnable askedToTakeOver;
     private final SequencedSet<Submission> unsent = new LinkedHashSet<>();
     private final Map<Long, Sent> sent = new HashMap<>();
     private final Set<Submission> onTheLine = new HashSet<>();
@@ -50,7 +51,8 @@ final class Forwards {
     private long nextNumber;
     private int operationsInLongLists;
 
-    Forwards(Loop loop, Floor floor, Callers callers, EarlyCertificates early) {
+    Forwards(Loop loop, Floor floor, Callers callers, EarlyCertificates early, Runnable askedToTakeOver) {
+        this.askedToTakeOver = askedToTakeOver;
         this.early = early;
         this.loop = loop;
         this.floor = floor;
@@ -121,6 +123,7 @@ final class Forwards {
                     replied(found);
                 }
                 case Errand.Used used -> replied(used);
+                case Errand.AskShown question when question.equals(Errand.TAKE_OVER) -> askedToTakeOver.run();
                 case Errand.AskShown question -> current.send(Errand.encode(question.answer()));
                 case Errand.Late late -> early.adopt(late.certificate());
                 case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}

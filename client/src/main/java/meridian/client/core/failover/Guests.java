@@ -31,6 +31,9 @@ public final class Guests {
     /// A spare probes twice a second.
     private static final long GONE_NANOS = 10_000_000_000L;
 
+    /// Two probes have not come.
+    private static final long SILENT_NANOS = 1_100_000_000;
+
     /// What the writer knows of ids, for its spares' readers.
     public interface Lookups {
         CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos);
@@ -73,6 +76,18 @@ public final class Guests {
         }
     }
 
+    /// Asks each spare once, and says whether any may yet do so. Of several that open, one is applied.
+    boolean askToTakeOver() {
+        boolean isAnyWilling = false;
+        for (Guest guest : bySpare.values()) {
+            if (guest.hasDeclined || loop.nanoTime() - guest.heardNanos > SILENT_NANOS) continue;
+            isAnyWilling = true;
+            if (!guest.isAsked) guest.answer(Errand.TAKE_OVER);
+            guest.isAsked = true;
+        }
+        return isAnyWilling;
+    }
+
     /// Gives each spare those of these early certificates that it has not had. The highest is first.
     public void share(List<Certificate<Outcome>> late) {
         for (Guest guest : bySpare.values()) late.reversed().forEach(guest::share);
@@ -98,6 +113,8 @@ public final class Guests {
         long heardNanos = loop.nanoTime();
         ClientMessage.@Nullable Relay reply;
         boolean isClosed;
+        boolean isAsked;
+        boolean hasDeclined;
 
         Guest(Letter first, Peer.Node carrier) {
             opening = first.opening();
@@ -145,12 +162,8 @@ public final class Guests {
                             .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
                 }
 
-                case Errand.Submitted _,
-                        Errand.Found _,
-                        Errand.Used _,
-                        Errand.AskShown _,
-                        Errand.WereShown _,
-                        Errand.Late _ -> {}
+                case Errand.WereShown _ -> hasDeclined = true;
+                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _, Errand.Late _ -> {}
             }
         }
 

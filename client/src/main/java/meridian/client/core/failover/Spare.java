@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What a gateway does while it does not write: it keeps a line to the writer, forwards calls on it, and takes over if
 /// the writer fails while a caller waits. Without a caller it does so only from a writer that has long been stuck,
-/// so two gateways have nothing to fight over.
+/// or that asks it to, so two gateways have nothing to fight over.
 ///
 /// A gateway that starts looks for a writer in the same way, and opens only if it finds none.
 public final class Spare {
@@ -77,6 +77,8 @@ public final class Spare {
     private long nextProbeNanos;
     private long watchedNanos;
     private boolean watching;
+    private boolean isAsked;
+    private boolean isLeaving;
 
     /// `readHead` shows soon whether another opening has been applied
     public Spare(
@@ -96,7 +98,7 @@ public final class Spare {
         this.fitness = fitness;
         this.tenure = tenure;
         this.readHead = readHead;
-        forwards = new Forwards(loop, floor, tenure.writes().callers(), early);
+        forwards = new Forwards(loop, floor, tenure.writes().callers(), early, this::askedToTakeOver);
         nextProbeNanos = loop.nanoTime();
         unstalledNanos = heardNanos = loop.nanoTime() - OVERDUE_NANOS;
     }
@@ -198,6 +200,22 @@ public final class Spare {
         failover.calledAsWriter(loop.nanoTime());
     }
 
+    /// A gateway that is leaving tells each writer so, and replaces one only if that is surely gone.
+    void setLeaving(boolean leaving) {
+        isLeaving = leaving;
+        isAsked = false;
+        declineIfLeaving();
+    }
+
+    private void declineIfLeaving() {
+        if (isLeaving && line != null) line.send(Errand.encode(Errand.DECLINE));
+    }
+
+    private void askedToTakeOver() {
+        isAsked = !isLeaving;
+        if (isAsked) startWatching();
+    }
+
     private void heard(Letter letter) {
         tenure.metAnother();
         boolean wasInTouch = hearsWriter();
@@ -214,6 +232,7 @@ public final class Spare {
         Hash next = tenure.seeksWriter() ? last : null;
         if (next == null && opening == null) return;
         opening = next;
+        isAsked = false;
         unstalledNanos = loop.nanoTime();
         carried();
         identity = environment.random().nextLong();
@@ -230,6 +249,7 @@ public final class Spare {
         if (route == null) route = carrier;
         line = new Line(loop, frame -> carry(number, frame));
         forwards.use(line);
+        declineIfLeaving();
         tenure.foundWriter();
     }
 
@@ -254,11 +274,11 @@ public final class Spare {
     }
 
     private boolean isNeeded() {
-        return tenure.seeksWriter()
-                && (tenure.isOpening()
-                        || tenure.writes().callers().operations() > 0
-                        || forwards.hasLookups()
-                        || isWriterStuck());
+        return tenure.seeksWriter() && (tenure.isOpening() || isAsked || hasCaller() || isWriterStuck());
+    }
+
+    private boolean hasCaller() {
+        return tenure.writes().callers().operations() > 0 || forwards.hasLookups();
     }
 
     /// Whether its batches have long had no certificate, though this gateway sees the ledger go on.
@@ -331,13 +351,22 @@ public final class Spare {
     private boolean takeOverIfFailed() {
         if (opening == null || !isNeeded()) return false;
         boolean isFirst = opening.equals(Hash.ZERO);
-        boolean isStarting = tenure.isOpening();
-        boolean isDue = isFirst || failover.hasWriterFailed(forwards.operationsInLongLists(), loop.nanoTime());
+        boolean isPlanned = isAsked || tenure.isOpening();
+        boolean isDue = isFirst
+                || isAsked
+                || failover.hasWriterFailed(forwards.operationsInLongLists(), leastPatienceNanos(), loop.nanoTime());
         if (!isDue || !tenure.succeed(opening)) return false;
-        if (isStarting) failover.opened(loop.nanoTime());
+        if (isPlanned) failover.opened(loop.nanoTime());
         else failover.tookOver(loop.nanoTime());
         readHead.run();
         return true;
+    }
+
+    /// A gateway that starts is cold, and has yet to learn how late the writer can be.
+    private long leastPatienceNanos() {
+        if (isLeaving) return Failover.LATEST_NANOS;
+        if (!tenure.isOpening()) return 0;
+        return hasCaller() ? Failover.MOST_LATENESS.toNanos() : Failover.LATEST_NANOS;
     }
 
     /// A liar may pass probes quickly and lose the rest. At most f members are avoided, so some route stays.

@@ -34,13 +34,14 @@ public record FeedPosition(long height, int index, int restarts) {
     }
 
     /// Refuses unless all below it is still on the ledger. Above a restart's roster even a block that its plan keeps
-    /// may be the rival of a lost one.
+    /// may be the rival of a lost one, and after a fork the reader may have followed the other branch.
     private void requireOn(EpochChain epochs) {
         if (restarts == Feed.PRESENT) return;
         List<Restart> all = epochs.restarts();
         if (restarts > all.size()) throw new UnavailableException("this gateway knows of " + all.size() + " restarts");
         for (Restart missed : all.subList(restarts, all.size())) {
-            long from = missed.rosterHeight() + 1;
+            long undisputed = missed.order().undisputed().orElse(Long.MAX_VALUE);
+            long from = Math.min(missed.rosterHeight(), undisputed) + 1;
             if (height > from || (height == from && index > 0)) throw new RestartedException(from, all.size());
         }
     }

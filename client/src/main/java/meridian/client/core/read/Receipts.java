@@ -13,10 +13,14 @@ import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.ProvenBatches;
 import meridian.client.core.trust.ProvenBatches.Proven;
 import meridian.client.core.trust.Queries;
+import meridian.client.core.write.Tenure;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
+import meridian.protocol.proof.BatchProof;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +42,7 @@ public final class Receipts {
     private final Queries queries;
     private final ProvenBatches proven;
     private final EarlyCertificates early;
+    private final Tenure tenure;
     private final ArrayDeque<Want> waiting = new ArrayDeque<>();
 
     /// Those of batches that were certified early, whose COMMITs are about to bring them into memory.
@@ -52,7 +57,13 @@ public final class Receipts {
     private long soonestNanos;
 
     public Receipts(
-            Loop loop, Certificates certificates, Queries queries, ProvenBatches proven, EarlyCertificates early) {
+            Loop loop,
+            Certificates certificates,
+            Queries queries,
+            ProvenBatches proven,
+            EarlyCertificates early,
+            Tenure tenure) {
+        this.tenure = tenure;
         this.early = early;
         this.loop = loop;
         this.certificates = certificates;
@@ -130,11 +141,7 @@ public final class Receipts {
             if (fetching.remove(want)) fetchMore();
         });
         var question = new Question.BatchAt(want.height, want.index);
-        var _ = queries.ask(
-                        question,
-                        Nodes.Route.ARCHIVES,
-                        want.deadlineNanos,
-                        (found, anchor) -> check(want, found, anchor))
+        var _ = queries.ask(question, Nodes.Route.ARCHIVES, want.deadlineNanos, new Wanted(want))
                 .whenComplete((batch, failure) -> {
                     if (batch != null) serve(want, batch);
                     else want.future.completeExceptionally(failure);
@@ -144,13 +151,37 @@ public final class Receipts {
                 });
     }
 
-    private @Nullable Proven check(Want want, Finding finding, Anchor anchor) {
-        if (!(finding instanceof Finding.BatchAt(var batch, var proof))) return null;
-        boolean proves = ProvenBatches.holds(proof, want.height, want.index)
-                && proof.result().batch().equals(batch.hash())
-                && proof.outcomes().size() == batch.count()
-                && proof.isIn(anchor.commit());
-        return proves ? proven.add(batch, proof, anchor) : null;
+    /// Below a restart only its history shows the kept branch. If that is lost, the index does for the bank's own.
+    private final class Wanted implements Queries.Check<Proven> {
+        private final Want want;
+
+        Wanted(Want want) {
+            this.want = want;
+        }
+
+        @Override
+        public @Nullable Proven apply(Finding finding, Anchor anchor) {
+            if (!(finding instanceof Finding.BatchAt(var batch, var proof))
+                    || !isWanted(batch, proof)
+                    || !proof.isIn(anchor.commit())) return null;
+            if (certificates.epochs().isTrusted(anchor)) return proven.add(batch, proof, anchor);
+            // The index vouches for one operation, so the batch is not kept for others.
+            int position = want.index - proof.result().firstIndex();
+            return tenure.hasIndexed(OperationProof.of(batch, proof, position), want.height, want.index)
+                    ? new Proven(batch, proof, anchor)
+                    : null;
+        }
+
+        @Override
+        public boolean takesUndisputed() {
+            return true;
+        }
+
+        private boolean isWanted(Batch batch, BatchProof proof) {
+            return ProvenBatches.holds(proof, want.height, want.index)
+                    && proof.result().batch().equals(batch.hash())
+                    && proof.outcomes().size() == batch.count();
+        }
     }
 
     private boolean serveFromMemory(Want want) {

@@ -95,6 +95,21 @@ public final class Certificates {
         return certificate == null ? null : new Anchor(certificate, anchor.earlier());
     }
 
+    /// Whether an anchor from below a restart is one that verifiers accept. It may still be of a branch that nobody
+    /// reported.
+    boolean isUndisputed(Anchor anchor) {
+        Commit certified = anchor.certificate().statement();
+        return !epochs.isTrusted(anchor)
+                && !epochs.voids(certified)
+                && epochs.restarts().stream()
+                        .map(Restart::order)
+                        .filter(order -> order.epoch() >= certified.epoch())
+                        .allMatch(order ->
+                                anchor.commit().height() <= order.undisputed().orElse(Long.MAX_VALUE))
+                && anchor.isLinked()
+                && epochs.check(anchor.certificate()) == EpochChain.Verdict.VALID;
+    }
+
     /// A valid certificate of the same statement, or null. It need not be the one offered, whose signatures go
     /// unchecked if the statement is known. Below a restart none counts, since it may be of an abandoned branch.
     public @Nullable Certificate<Commit> verify(Certificate<Commit> offered) {

@@ -19,7 +19,7 @@ public final class ProvenBatches {
         private final Anchor anchor;
         private @Nullable IntFunction<OperationProof> operations;
 
-        private Proven(Batch batch, BatchProof proof, Anchor anchor) {
+        public Proven(Batch batch, BatchProof proof, Anchor anchor) {
             this.batch = batch;
             this.proof = proof;
             this.anchor = anchor;

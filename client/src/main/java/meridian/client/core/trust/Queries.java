@@ -32,6 +32,11 @@ public final class Queries {
     public interface Check<T> {
         @Nullable
         T apply(Finding finding, Anchor anchor);
+
+        /// Whether it tells the kept branch by other means, and so needs no proof from a restart above the anchor.
+        default boolean takesUndisputed() {
+            return false;
+        }
     }
 
     private final class Open<T> {
@@ -108,6 +113,8 @@ public final class Queries {
         if (!open.containsKey(reply.id())) return false;
         if (reply.finding() instanceof Finding.Feed(var page) && !(page.end() instanceof FeedPage.InState))
             nodes.cutFeedShort(from);
+        if (anchor == null && query.check.takesUndisputed() && certificates.isUndisputed(reply.anchor()))
+            anchor = reply.anchor();
         boolean settled = anchor != null && query.settle(reply.finding(), anchor);
         if (!settled) declined(from, reply.id());
         else if (query.route == Nodes.Route.SURVEY && from.equals(query.asked)) nodes.surveyed(from, tookNanos);

@@ -36,6 +36,7 @@ import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -212,6 +213,26 @@ public final class Tenure implements BankChain.Listener {
             indexFailed(e);
         }
         return new Lookup(null, asOf);
+    }
+
+    /// Whether the index has this very operation of the bank, with this outcome at this place.
+    public boolean hasIndexed(OperationProof proof, long height, int index) {
+        if (proof.bank() != environment.bank() || !trustsIndex()) return false;
+        byte[] packed = proof.packed().array();
+        UUID id = proof.operation().id();
+        try {
+            var entry = environment
+                    .store()
+                    .find(id.getMostSignificantBits(), id.getLeastSignificantBits(), packed, 0, packed.length);
+            return entry != null
+                    && entry.sameFields()
+                    && entry.outcome() == proof.outcome()
+                    && entry.height() == height
+                    && entry.index() == index;
+        } catch (DamagedIndexException e) {
+            indexFailed(e);
+            return false;
+        }
     }
 
     /// Whether [#find] knows every id on the chain up to this head.

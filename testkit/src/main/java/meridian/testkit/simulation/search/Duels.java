@@ -41,7 +41,7 @@ final class Duels {
         SimGateway gateway = dice.pick(dice.pick(consortium.banks()).gateways());
         List<SimGateway> one = List.of(gateway);
         var members = dice.some(1 + dice.nextInt(consortium.members().size()), consortium.members());
-        switch (dice.nextInt(8)) {
+        switch (dice.nextInt(9)) {
             case 0 -> briefly(gateway::kill, gateway::start);
             case 1 -> briefly(gateway::cutPower, gateway::start);
             case 2 -> briefly(gateway::pause, gateway::resume);
@@ -53,6 +53,10 @@ final class Duels {
             case 4 -> briefly(consortium.network().isolate(one));
             case 5 -> briefly(consortium.network().cutOneWay(one, members));
             case 6 -> briefly(consortium.network().cutOneWay(members, one));
+            case 7 -> {
+                gateway.handOver();
+                stage.after(dice.millis(0, 1500), gateway::restart);
+            }
             default -> briefly(consortium.network().alter(envelope -> mishandle(envelope.message())));
         }
     }
