@@ -61,6 +61,8 @@ final class Camt {
 
     private static UUID idOf(String entry) {
         String digits = text(entry, "Refs", "Prtry", "Ref");
+        // As a gateway of release 3.0.0 gives it, during an upgrade.
+        if (digits.isEmpty()) digits = text(entry, "TxId");
         if (digits.isEmpty()) return UUID.fromString(text(entry, "UETR"));
         return new UUID(HexFormat.fromHexDigitsToLong(digits, 0, 16), HexFormat.fromHexDigitsToLong(digits, 16, 32));
     }
