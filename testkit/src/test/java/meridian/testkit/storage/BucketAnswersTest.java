@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +51,21 @@ class BucketAnswersTest {
         with(
                 (request, out) -> page(out, request.contains("continuation-token") ? entry("a/b") : more("next")),
                 store -> assertEquals(List.of("a/b"), store.list("a")));
+    }
+
+    @Test
+    void everyPresentAddressOfTheEndpointIsTried() throws Exception {
+        Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.21 localhost\n127.0.0.1 localhost\n");
+        var _ = InetAddress.getAllByName("localhost"); // The JVM must not take the file for its own source.
+        System.setProperty("jdk.net.hosts.file", hosts.toString());
+        try {
+            with(
+                    "localhost",
+                    (_, out) -> page(out, entry("a/b")),
+                    store -> assertEquals(List.of("a/b"), store.list("a")));
+        } finally {
+            System.clearProperty("jdk.net.hosts.file");
+        }
     }
 
     @ParameterizedTest
@@ -119,11 +135,15 @@ class BucketAnswersTest {
     }
 
     private void with(Answer answer, Calls calls) throws Exception {
+        with("127.0.0.1", answer, calls);
+    }
+
+    private void with(String host, Answer answer, Calls calls) throws Exception {
         Path secret = folder.resolve("secret");
         SecretFiles.create(secret, "secret");
         try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
                 ObjectStore store = new StoreSettings.Bucket(
-                                URI.create("http://127.0.0.1:" + server.getLocalPort()),
+                                URI.create("http://" + host + ":" + server.getLocalPort()),
                                 "us-east-1",
                                 "ledger",
                                 "bank",
