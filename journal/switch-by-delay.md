@@ -21,7 +21,8 @@ The heights are 10 apart at first, and then 4% of the way up. `enact` measures t
 that is far enough ahead. With seven days to run, a file with four approvals has 238 kB. On a ledger of 3.0.0, a delay of 5 s gave
 5.6 s, in one run.
 
-It has two costs. A switch can be late by 4% of the blocks since it was proposed, which after a day at an even pace is an hour. And the
+It has three costs. The delay holds only at the pace that was measured: an idle ledger's hour would pass in about 100 s at the
+170 blocks a second that 1,000 transfers a second bring. That is harmless, since readiness is checked first, but it shortens the time to call the switch off. A switch can be late by 4% of the blocks since it was proposed, which after a day at an even pace is an hour. And the
 other heights stay valid until they expire, so whoever has the file can move the switch, or revive it after a call-off.
 
 ## Who is ready

@@ -68,6 +68,9 @@ final class Enacting {
             if (!isDue && rules != null)
                 Terminal.note("The switch to version " + version + " has been enacted already");
             boolean isSoon = isDue && schedule(nodes, state.roster()).compareTo(WORTH_WAITING) <= 0 && !ready.isEmpty();
+            if (!parts.isEmpty() && !state.hasNewForms())
+                Terminal.note(
+                        "Keep this running until the switch, which otherwise comes without the agents. If it stops, run it again");
             if (isSoon || !parts.isEmpty()) awaitSwitch(nodes, version, parts, rules != null);
             for (Act.Governance part : parts) register(nodes, part);
         }
@@ -104,7 +107,9 @@ final class Enacting {
             try {
                 nodes.enact(Motion.actOf(switches, rung, roster, domain));
                 Duration left = pace.timeTo(Ladder.heightOf(rung));
-                Terminal.note("At the present pace that is in about " + left.toSeconds() + " s");
+                Terminal.note("That is in about " + left.toSeconds() + " s at the present "
+                        + Math.round(pace.blocksPerSecond())
+                        + " blocks a second. Load makes blocks come faster, and the switch sooner");
                 return left;
             } catch (CommandFailure refusal) {
                 boolean hasPassed = nodes.newest().height() + 1 >= Ladder.heightOf(rung);

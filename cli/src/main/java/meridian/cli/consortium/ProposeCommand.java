@@ -127,7 +127,8 @@ public final class ProposeCommand extends CommandGroup {
             @Option(
                             names = "--in",
                             paramLabel = "DELAY",
-                            description = "How long after 'enact', such as 30s, 10m or 2h (default: 10s).")
+                            description =
+                                    "How long after 'enact', at the pace of blocks then, such as 30s, 10m or 2h (default: 10s).")
                     @Nullable
                     String in,
             @Parameters(paramLabel = "VERSION") int version,
