@@ -36,12 +36,15 @@ WEAKENINGS = {
     "fewer": "the ids of an agent's other identifiers are not looked up",
     "midnight": "an undated TxId is not looked up under the day before",
     "former": "former ids are not looked up",
-    "pointer": "the days around the cut-over pay under the new id",
+    "ahead": "before the cut-over a gateway pays what is stamped after the ledger time that it has proven",
+    "behind": "before the cut-over a gateway does not look the new id up",
     "standing": "before the cut-over a bank pays for an agent that it has not won",
     "stamp": "the cut-over ignores CreDtTm",
     "east": "a CreDtTm with no offset is read as UTC for another bank's agent",
     "date": "the cut-over ignores the date",
-    "own-old": "the cut-over holds nothing of a bank's own agents",
+    "own-old": "the cut-over holds no UETR of an agent that the bank had won",
+    "no-uetr": "the cut-over is as lenient with no UETR",
+    "start": "before the cut-over a bank pays what 1.0.0 or 2.0.0 may have paid",
     "own-flag": "the cut-over ignores the duplicate flag",
     "pause": "the cut-over treats a bank's own agents as it does others",
     "own-word": "a bank that only looks reports any cancel",
@@ -96,7 +99,8 @@ class Paid(NamedTuple):
     tx: Tx
     bank: int
     by_old_rules: bool
-    listed: frozenset[str]
+    listed: frozenset[str] = frozenset()
+    before_claims: bool = False
 
 
 class World:
@@ -105,6 +109,7 @@ class World:
         self.now = 3 * DAY
         self.is_upgraded = dice.random() < 0.7
         self.cut: int | None = None
+        self.started: int | None = None  # when this release began on a ledger of 1.0.0 or 2.0.0
         self.entries: list[tuple[str, int, int]] = []  # identifier, first day, bank
         # What a bank's gateway has proven: how many entries, when, and whether the rules had switched.
         self.copies = {bank: (0, self.now, not self.is_upgraded) for bank in BANKS}
@@ -138,11 +143,22 @@ class World:
             return max(found)[2]
         return self.bank_of("head", day, count) if name == "branch" else None
 
-    # Release 3.0.0
+    # The earlier releases
+
+    def pay_before_claims(self, tx: Tx) -> None:
+        """1.0.0 and 2.0.0 paid at any bank that a directory gave, but for a founder's agent."""
+        bank = 0 if FOUNDER in tx.debtor else self.dice.choice(BANKS)
+        if tx.date() <= self.now // DAY + 1:
+            self.store(bank, tx.former_id(), "paid", tx.former_content())
+            self.paid.append(Paid(tx, bank, by_old_rules=True, before_claims=True))
+
+    def fixed_payer(self, agent: Agent) -> int | None:
+        named = [int(name[5:]) for name in agent if name.startswith("bank:")]
+        return named[0] if named else 0 if FOUNDER in agent else None
 
     def former_payer(self, agent: Agent) -> int | None:
-        named = [int(name[5:]) for name in agent if name.startswith("bank:")]
-        return named[0] if named else 0 if FOUNDER in agent else self.won.get(agent)
+        fixed = self.fixed_payer(agent)
+        return self.won.get(agent) if fixed is None else fixed
 
     def send_to_old(self, bank: int, tx: Tx) -> str:
         """Its directory may say anything, so any bank may claim an agent."""
@@ -160,6 +176,8 @@ class World:
                 return "PDNG"
         if tx != first and ids.get(first.former_id(), Stored("", (), True)).holds != first.former_content():
             return "PDNG"
+        if any(each.before_claims and each.tx.key == tx.key for each in self.paid):
+            return "PDNG"  # Its known issues are not under test.
         return self.settle(bank, tx, tx.former_id(), by_old_rules=True)
 
     # The rules
@@ -185,18 +203,34 @@ class World:
             banks = {self.bank_of(name, day, count) for name in tx.debtor} - {None}
         return banks == {bank}
 
+    def is_due(self, bank: int, tx: Tx) -> bool:
+        """Whether every gateway that knows more leaves it to this one, or holds it."""
+        _, as_of, is_switched = self.copies[bank]
+        if is_switched:
+            return tx.date() <= as_of // DAY + 1 or self.without == "horizon"
+        is_fixed = tx.kind == "uetr" and tx.agent() == tx.debtor and self.fixed_payer(tx.debtor) is not None
+        return tx.date() <= as_of // DAY + 1 and (is_fixed or tx.stamps()[0] <= as_of or self.without == "ahead")
+
+    def is_surely_older(self, tx: Tx, time: int) -> bool:
+        return (self.is_flagged_by(tx, time) or tx.stamps()[1] < time - GRACE
+                or EVER < tx.date() < (time - WEST) // DAY)
+
+    def is_flagged_by(self, tx: Tx, time: int) -> bool:
+        return tx.flagged and tx.date() <= time // DAY + 1 and self.without != "own-flag"
+
     def is_held(self, bank: int, tx: Tx) -> bool:
-        if self.cut is None or not self.copies[bank][2]:
+        is_founders = FOUNDER in tx.debtor and self.former_payer(tx.debtor) == 0 and tx.kind == "uetr"
+        if not self.copies[bank][2]:
+            return (self.started is not None and not is_founders and self.without != "start"
+                    and self.is_surely_older(tx, self.started))
+        if self.cut is None:
             return False
-        earliest, latest = tx.stamps()
-        is_flagged = tx.flagged and tx.date() <= self.cut // DAY + 1 and self.without != "own-flag"
-        if self.former_payer(tx.debtor) != bank or self.without == "pause":
-            stamp = tx.stamp if self.without == "east" else earliest
-            return (is_flagged or (stamp <= self.cut and self.without != "stamp")
-                    or (tx.date() < self.cut // DAY and self.without != "date"))
-        if self.without == "own-old" or (tx.kind == "uetr" and not any(n.startswith("bank:") for n in tx.debtor)):
-            return False
-        return is_flagged or latest < self.cut - GRACE or EVER < tx.date() < (self.cut - WEST) // DAY
+        was_own = self.former_payer(tx.debtor) == bank and self.without != "pause"
+        if was_own and (tx.kind == "uetr" or self.without == "no-uetr"):
+            return not is_founders and self.without != "own-old" and self.is_surely_older(tx, self.cut)
+        stamp = tx.stamp if self.without == "east" else tx.stamps()[0]
+        return (self.is_flagged_by(tx, self.cut) or (stamp <= self.cut and self.without != "stamp")
+                or (tx.date() < self.cut // DAY and self.without != "date"))
 
     def judge(self, tx: Tx, stored: Stored, has_word: bool) -> str:
         if stored.holds in (tx.content(), tx.former_content()):
@@ -206,34 +240,34 @@ class World:
         return "RJCT" if stored.kind == "cancel" else "AM05"
 
     def send(self, bank: int, tx: Tx) -> str:
-        ids, (_, as_of, is_switched) = self.ids[bank], self.copies[bank]
-        is_due = tx.date() <= as_of // DAY + 1 or self.without == "horizon"
-        is_payer = self.is_payer(bank, tx) and is_due
+        ids, is_switched = self.ids[bank], self.copies[bank][2]
+        is_payer = self.is_payer(bank, tx) and self.is_due(bank, tx)
         is_own = is_payer and not self.is_held(bank, tx)
-        own, *others = self.new_ids(tx) if is_switched else [tx.tidy_id()]
+        own, *others = self.new_ids(tx)
+        if not is_switched:
+            own, others = tx.tidy_id(), [] if self.without == "behind" else [own]
         if self.is_upgraded and self.without != "former":
             others = [tx.former_id(), tx.tidy_id(), *others]
         found: list[tuple[Id, Stored]] = []
         for candidate in (own, *others):
             while candidate in ids and ids[candidate].kind == "pointer":
                 candidate = ids[candidate].holds
-            if candidate in ids:
+            is_kindred = candidate[0] == "txid" and candidate != own  # It may be another transaction's.
+            if candidate in ids and (ids[candidate].kind == "paid" or not is_kindred):
                 found.append((candidate, ids[candidate]))
         for _, stored in sorted(found, key=lambda each: each[1].kind != "paid"):
             if stored.holds in (tx.content(), tx.former_content()):
                 return self.judge(tx, stored, True)
         if found:
             at, stored = found[0]
-            is_old_word = stored.is_old and at == tx.former_id() and self.former_payer(tx.debtor) == bank
-            return self.judge(tx, stored, (is_payer and is_old_word) or (is_own and (is_switched or not tx.place)))
+            was_alone = self.former_payer(tx.debtor) == bank and (self.started is None or FOUNDER in tx.debtor)
+            is_old_word = stored.is_old and at == tx.former_id() and was_alone
+            is_binding = not tx.place and at[0] != "txid"  # on a gateway of 3.0.0
+            return self.judge(tx, stored, (is_payer and is_old_word) or (is_own and (is_switched or is_binding)))
         if not is_own or (tx.place and not is_switched):
             return "PDNG"
         if tx.flagged and tx.kind == "neither" and self.without != "flag":
             return "PDNG"
-        # A gateway that has yet to learn of the cut-over may settle these dates, so both must want the same id.
-        if is_switched and self.cut is not None and tx.date() <= self.cut // DAY + 1 and self.without != "pointer":
-            if own != tx.tidy_id():
-                self.store(bank, own, "pointer", tx.tidy_id())
         while own in ids:
             own = ids[own].holds
         return self.settle(bank, tx, own, by_old_rules=not is_switched, is_flawed=tx.place > 0)
@@ -259,16 +293,22 @@ class World:
         tx, first = later.tx, earlier.tx
         if tx.key != first.key:
             return False
+        if earlier.before_claims:
+            is_same = (later.bank, tx.former_id()) == (earlier.bank, first.former_id())
+            return is_same or (tx.date() == first.date() and self.shows_its_age(later))
+        if tx == first:
+            return True
         is_same_bank = later.bank == earlier.bank
-        if is_same_bank and tx.tidy_id() == first.tidy_id():
-            if later.by_old_rules or earlier.by_old_rules:
-                return not (later.by_old_rules and tx.place and first.place != tx.place) and (
-                    earlier.by_old_rules or tx.date() == first.date())
-            if tx.kind != "txid":
-                return True
-        if is_same_bank and tx.kind == "txid" and not (later.by_old_rules or earlier.by_old_rules):
-            is_next_day = tx.settles is None and tx.date() == first.date() + 1
-            return first.debtor[0] in tx.debtor and (is_next_day or tx.date() == first.date())
+        if is_same_bank and tx.kind != "txid" and tx.tidy_id() == first.tidy_id():
+            return not (later.by_old_rules and tx.place and first.place != tx.place)
+        if is_same_bank and tx.kind == "txid":
+            if earlier.by_old_rules and tx.tidy_id() == first.tidy_id():
+                return not (later.by_old_rules and tx.place and first.place != tx.place)
+            if not earlier.by_old_rules and later.by_old_rules:
+                return (tx.debtor, tx.date()) == (first.debtor, first.date())
+            if not earlier.by_old_rules:
+                is_next_day = tx.settles is None and tx.date() == first.date() + 1
+                return first.debtor[0] in tx.debtor and (is_next_day or tx.date() == first.date())
         if tx.date() != first.date():
             return False
         if later.by_old_rules:
@@ -276,22 +316,20 @@ class World:
         if tx.kind == "neither" and tx.flagged:
             return True
         if earlier.by_old_rules:
-            return self.shows_its_age(later, earlier)
+            return self.shows_its_age(later)
         if tx.kind == "neither" and tx.message != first.message:
             return False
-        if is_same_bank:
-            return True
         return (tx.debtor, tx.instructing) == (first.debtor, first.instructing) or bool(later.listed & earlier.listed)
 
-    def shows_its_age(self, later: Paid, earlier: Paid) -> bool:
-        assert self.cut is not None
-        tx, first = later.tx, earlier.tx
-        was_flagged = tx.flagged and first.date() <= self.cut // DAY + 1
-        if self.former_payer(tx.debtor) != later.bank:
-            return was_flagged or tx.stamps()[0] <= self.cut or tx.date() < self.cut // DAY
-        if tx.kind == "uetr" and not any(name.startswith("bank:") for name in tx.debtor):
-            return False  # Only with another agent, for which 3.0.0 already paid at this bank.
-        return was_flagged or tx.stamps()[1] < self.cut - GRACE or EVER < tx.date() < (self.cut - WEST) // DAY
+    def shows_its_age(self, later: Paid) -> bool:
+        tx, time = later.tx, self.started if later.by_old_rules else self.cut
+        assert time is not None
+        was_flagged = tx.flagged and tx.date() <= time // DAY + 1
+        if not later.by_old_rules and (tx.kind != "uetr" or self.former_payer(tx.debtor) != later.bank):
+            return was_flagged or tx.stamps()[0] <= time or tx.date() < time // DAY
+        if tx.kind == "uetr" and FOUNDER in tx.debtor and later.bank == 0:
+            return False  # No copy gains a founder's name in these histories.
+        return was_flagged or tx.stamps()[1] < time - GRACE or EVER < tx.date() < (time - WEST) // DAY
 
     def check(self, bank: int, tx: Tx, status: str, is_repeated: bool) -> None:
         """A rejection that is only repeated was checked when it was first given."""
@@ -302,8 +340,8 @@ class World:
             if earlier.bank == bank and earlier.tx.former_id() == tx.former_id():
                 is_known = self.copies[bank][2] or earlier.by_old_rules
                 assert status == "ACSC" or not is_known, "a resend lost its status"
-            elif status == "RJCT" and not is_repeated:
-                said = Paid(tx, bank, not self.copies[bank][2], frozenset())
+            elif status == "RJCT" and not is_repeated and not (earlier.before_claims and FOUNDER in tx.debtor):
+                said = Paid(tx, bank, not self.copies[bank][2])
                 assert not self.repeats(said, earlier), "rejected though it was paid"
         if status == "RJCT":
             self.rejected.add(answer)
@@ -317,8 +355,10 @@ class World:
         tx = self.invent(key)._replace(place=0, instructing=(), settles=(made + offset) // DAY, has_offset=has_offset,
                                        stamp=made if has_offset else made + offset)
         bank = self.former_payer(tx.debtor)
-        if bank is None or (self.cut is not None and tx.date() < (self.cut - WEST) // DAY):
+        if bank is None or tx.date() < ((self.cut or self.started or 0) - WEST) // DAY:
             return
+        if self.cut is not None and tx.kind != "uetr" and (tx.stamps()[0] <= self.cut or tx.date() < self.cut // DAY):
+            return  # With no UETR it must show that it is newer than the cut-over.
         self.learn(bank)
         if self.is_payer(bank, tx):
             assert self.send(bank, tx) != "PDNG", "a bank had to pause"
@@ -362,6 +402,12 @@ class World:
     def run(self) -> None:
         dice = self.dice
         sent: list[Tx] = []
+        if self.is_upgraded and dice.random() < 0.3:
+            for key in range(2):
+                sent.append(self.invent(key))
+                self.pay_before_claims(sent[-1])
+            self.now += GRACE + 1
+            self.started = self.now
         for step in range(100):
             choice, bank = dice.random(), dice.choice(BANKS)
             is_before = self.is_upgraded and self.cut is None
@@ -376,14 +422,16 @@ class World:
                         self.enact()
             elif choice < 0.27:
                 self.learn(bank)
-            elif choice < 0.30:
+                if is_before:
+                    self.spares[bank] = self.copies[bank]
+            elif choice < 0.33:
                 self.copies[bank], self.spares[bank] = self.spares[bank], self.copies[bank]
-            elif choice < 0.34 or not sent:
+            elif choice < 0.38 or not sent:
                 sent.append(self.invent(len(sent)))
-            elif choice < 0.36:
+            elif choice < 0.40:
                 tx = dice.choice(sent)
                 self.store(bank, dice.choice((tx.former_id(), *self.new_ids(tx))), "cancel")
-            elif choice < 0.39:
+            elif choice < 0.43:
                 self.check_no_pause(1000 + step)
             else:
                 tx = self.alter(dice.choice(sent))
