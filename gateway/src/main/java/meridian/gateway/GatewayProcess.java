@@ -36,11 +36,8 @@ import meridian.gateway.api.Rehearsal;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
-import meridian.gateway.iso.FirstMarks;
-import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.UpgradeFiles;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.ObjectStore;
@@ -124,17 +121,11 @@ public final class GatewayProcess implements AutoCloseable {
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
         leaving = () -> leave(api, http, host);
 
-        Supplier<Directory> whole = () -> orRefuse(() -> directory.whenRead(known.roster()));
-        for (HostedBank bank : settings.banks())
-            new UpgradeFiles(data.resolve(bank.bank())).prepare(bank.spare(), whole);
-
         var opening = new ArrayList<Future<Map<Token, Caller>>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
                 HostedGateway hosted = host.open(config);
-                Inheritance inheritance = new UpgradeFiles(data.resolve(bank.bank())).inheritance();
-                Tenant tenant =
-                        admit(bank, hosted, directory, inheritance, requireNonNull(saltKeys.get(bank)), metrics);
+                Tenant tenant = admit(bank, hosted, directory, requireNonNull(saltKeys.get(bank)), metrics);
                 var own = new LinkedHashMap<Token, Caller>();
                 for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
                 api.serve(own);
@@ -190,16 +181,9 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     private Tenant admit(
-            HostedBank bank,
-            HostedGateway hosted,
-            DirectoryFile directory,
-            Inheritance inheritance,
-            SaltKeys saltKeys,
-            Metrics metrics) {
+            HostedBank bank, HostedGateway hosted, DirectoryFile directory, SaltKeys saltKeys, Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        new FirstMarks(hosted.gateway(), inheritance).makeSoon();
-        return new Tenant(
-                bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, inheritance, saltKeys, metrics);
+        return new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
     }
 
     private static GatewayConfig configure(

@@ -23,16 +23,20 @@ public final class ConfirmedRoster {
 
     /// The same, and empty too once `limit` has passed.
     public static Optional<RosterFile> ask(Cluster cluster, Duration limit) throws IOException {
-        Duration timeout = Duration.ofMillis(Math.clamp(limit.toMillis(), 1, TIMEOUT.toMillis()));
         Genesis genesis = cluster.genesis();
-        var first = new CompletableFuture<Optional<RosterFile>>();
+        return firstAnswer(cluster, "/v1/roster", limit).map(body -> RosterFile.fromJson(body, genesis));
+    }
+
+    /// The body with which any gateway here first serves this path.
+    public static Optional<byte[]> firstAnswer(Cluster cluster, String path, Duration limit) throws IOException {
+        Duration timeout = Duration.ofMillis(Math.clamp(limit.toMillis(), 1, TIMEOUT.toMillis()));
+        var first = new CompletableFuture<Optional<byte[]>>();
         try (var http = new ClusterHttp(cluster)) {
             var answers = cluster.gatewayProcesses().stream()
                     .limit(MAX_ASKED)
-                    .map(gateway -> http.probe(gateway, "/v1/roster", timeout)
+                    .map(gateway -> http.probe(gateway, path, timeout)
                             .thenAccept(answer -> answer.filter(response -> response.statusCode() == 200)
-                                    .ifPresent(response -> first.complete(
-                                            Optional.of(RosterFile.fromJson(response.body(), genesis))))))
+                                    .ifPresent(response -> first.complete(Optional.of(response.body())))))
                     .toArray(CompletableFuture<?>[]::new);
             var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> first.complete(Optional.empty()));
             return first.join();

@@ -18,7 +18,6 @@ import meridian.cli.consortium.OwnPorts;
 import meridian.client.ClientSettings;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
-import meridian.gateway.iso.UpgradeFiles;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
@@ -118,8 +117,6 @@ record BankGateways(Cluster cluster, String bank) {
         SecretFiles.createFolder(cluster.folderOf(spare));
         Path writersData = GatewaySettings.read(cluster.settingsOf(writer)).data();
         FolderStore.passNotesOn(writersData, cluster.folderOf(spare));
-        new UpgradeFiles(writersData.resolve(bank))
-                .passOnTo(cluster.folderOf(spare).resolve("data", bank));
         save(spare, settings);
         save(
                 cluster.gateways(),

@@ -15,7 +15,6 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ClusterOption;
 import meridian.cli.cluster.Startup;
-import meridian.cli.csv.Spellings;
 import meridian.client.store.Backups;
 import meridian.client.store.IndexSummary;
 import meridian.gateway.GatewaySettings;
@@ -77,22 +76,6 @@ public final class GatewayCommand extends CommandGroup {
             post(http, operated, "/v1/takeover?timeout_ms=" + PATIENCE.toMillis());
         }
         Terminal.out().println(next + " writes for " + target.bank + " at " + next.url());
-    }
-
-    @Command(
-            name = "waive",
-            description = "Stop waiting for another bank's marks of debtors' agents, or disregard a false one, for"
-                    + " good. What that bank has paid for the agent can then be paid again.")
-    void waive(
-            @Mixin Target target,
-            @Parameters(index = "1", paramLabel = "UUID", description = "As the gateway's log gives it.") String id)
-            throws IOException, InterruptedException {
-        BankGateways gateways = target.open();
-        try (var http = new ClusterHttp(gateways.cluster())) {
-            Entry running = BankTokens.forScope(gateways.cluster(), gateways.runningHere(http), Scope.OPERATE);
-            post(http, running, "/v1/waivers/" + Spellings.id(id));
-        }
-        Terminal.out().println(target.bank + " has given the waiver " + id);
     }
 
     @Command(name = "backup", description = "Copy the index of the bank's running gateway, and check the copy.")

@@ -161,11 +161,6 @@ public final class BankGateway {
         return new Outcomes(response, answers, false);
     }
 
-    /// Its deadline begins again.
-    void progressed() {
-        deadline.progressed();
-    }
-
     /// The file that `verify` checks.
     public byte[] receipt(UUID id) throws InterruptedException {
         return get("/v1/transfers/" + id + "/receipt");

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.BiFunction;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
@@ -22,9 +20,11 @@ import meridian.cli.consortium.KnownRoster;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Document.Unhandled;
+import meridian.gateway.iso.Payers;
+import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Translator;
-import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -87,25 +87,25 @@ public final class SubmitCommand implements Subcommand {
         Deadline patience = deadline.rest();
         Roster roster = known.roster();
         Spellings spellings = Spellings.of(cluster.genesis(), roster);
-        PaymentFile transfers = read(cluster, roster, spellings);
+        PaymentFile transfers = read(cluster, known, spellings);
         TransferXml xml = transfers instanceof TransferXml messages ? messages : null;
         requireControlTotals(transfers, spellings);
         if (!known.isCurrent() && !dryRun) requireAllNamed(transfers);
         if (reportFile != null) {
             if (xml == null || dryRun) throw new CommandFailure("--report needs a pacs.008 file, and no --dry-run");
             OutputFiles.requireWritable(reportFile);
-            xml.keepSalts();
+            xml.keepForReport();
         }
         var table = new TransferTable(transfers, dryRun, certificate);
         var reported = new ArrayList<Answer>();
         var submission = new Submission(transfers, patience, (answer, row) -> {
             table.print(answer, row);
-            if (xml != null) xml.noteMovedDebtor(answer, row);
+            if (xml != null) xml.finish(answer, row);
             if (reportFile != null) reported.add(answer);
         });
         try {
             if (dryRun) submission.rehearse();
-            else send(submission, xml, cluster, roster, patience);
+            else send(submission, cluster);
             Terminal.out().flush();
         } catch (OutputFailure e) {
             throw dryRun ? e : e.advising("rows may have been paid, so submit the file again for their outcomes");
@@ -127,12 +127,19 @@ public final class SubmitCommand implements Subcommand {
         return used.isEmpty() ? cluster.genesisFile().resolveSibling(Directory.NAME) : used.getFirst();
     }
 
-    private PaymentFile read(Cluster cluster, Roster roster, Spellings spellings) throws IOException {
+    private PaymentFile read(Cluster cluster, KnownRoster known, Spellings spellings) throws IOException {
         if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         try (var in = new BufferedInputStream(Files.newInputStream(file))) {
             if (!TransferXml.isXml(in)) return TransferCsv.read(file.toString(), in, spellings, total != null);
-            Translator translator = TransferXml.translator(directoryOf(cluster), cluster.genesis(), roster);
-            return TransferXml.of(TransferXml.parse(file, in), translator, spellings, cluster.genesis());
+            Document document = TransferXml.parse(file, in);
+            // Gateways that could not confirm the roster are not waited for again.
+            Duration limit = known.isCurrent() ? Duration.ofSeconds(timeoutSeconds) : Duration.ZERO;
+            var translator = new Translator(
+                    Directory.read(directoryOf(cluster), known.roster()),
+                    new Payers(cluster.genesis(), known.roster(), KnownAgents.within(limit, cluster)),
+                    Route.INSTANT_LIMIT,
+                    System.currentTimeMillis());
+            return new TransferXml(document, translator, spellings);
         }
     }
 
@@ -171,21 +178,9 @@ public final class SubmitCommand implements Subcommand {
                 + messages.getFirst().id() + others;
     }
 
-    private void send(
-            Submission submission, @Nullable TransferXml xml, Cluster cluster, Roster roster, Deadline patience)
-            throws IOException, InterruptedException {
+    private void send(Submission submission, Cluster cluster) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            BiFunction<String, Deadline, BankGateway> gateways =
-                    (bank, deadline) -> new BankGateway(cluster, http, bank, certificate.await(), deadline);
-            if (xml != null) {
-                var inFolder = new TreeMap<Integer, BankGateway>();
-                for (Bank bank : roster.banks()) {
-                    if (!cluster.gatewaysOf(bank.name()).isEmpty())
-                        inFolder.put(bank.index(), gateways.apply(bank.name(), patience.copy()));
-                }
-                xml.consult(new FormerBanks(inFolder));
-            }
-            submission.run(gateways);
+            submission.run((bank, deadline) -> new BankGateway(cluster, http, bank, certificate.await(), deadline));
         }
     }
 }

@@ -13,6 +13,7 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Router;
@@ -69,7 +70,7 @@ public final class VerifyMessageCommand implements Subcommand {
                 .map(JsonNode::asString)
                 .toList();
         var directory = Directory.forReceipt(genesisFile.resolveSibling(Directory.NAME), genesis.roster(), banks);
-        var translator = new Translator(directory, genesis.currency(), genesis.decimals(), Long.MAX_VALUE);
+        var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
         Payment payment;
         try (InputStream in = Files.newInputStream(file)) {
             payment = sealedBy(
@@ -91,7 +92,8 @@ public final class VerifyMessageCommand implements Subcommand {
                     + " was paid; list its agent and its account in the directory beside the genesis: "
                     + receipt.statement());
         }
-        Terminal.out().println("transaction " + read.id() + " is as the payer's bank sent it: " + receipt.statement());
+        Terminal.out()
+                .println("transaction " + transfer.id() + " is as the payer's bank sent it: " + receipt.statement());
         if (debtor == Match.UNLISTED)
             noteUnlisted(payment.transaction().debtor().describe());
         return 0;
@@ -107,17 +109,13 @@ public final class VerifyMessageCommand implements Subcommand {
 
     private Payment sealedBy(Operation.Transfer transfer, List<Payment> payments) {
         List<Payment> withId = payments.stream()
-                .filter(payment -> payment.instruction().id().equals(transfer.id()))
+                .filter(payment -> payment.instruction().identity().mayHave(transfer.id()))
                 .toList();
         if (withId.isEmpty()) throw new CommandFailure(file + " has no transaction with the id " + transfer.id());
         if (transfer.reference().isEmpty())
             throw new CommandFailure("the transfer has no reference, so it binds no message");
         return withId.stream()
-                .filter(payment -> payment
-                        .instruction()
-                        .variants()
-                        .after(payment.instruction().content())
-                        .stream()
+                .filter(payment -> payment.instruction().contents().stream()
                         .anyMatch(content ->
                                 Seal.binds(transfer.reference(), HexFormat.of().parseHex(salt), content)))
                 .findFirst()

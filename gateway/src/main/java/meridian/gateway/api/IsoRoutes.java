@@ -2,16 +2,18 @@ package meridian.gateway.api;
 
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
+import meridian.gateway.iso.AgentsJson;
+import meridian.gateway.iso.Decider;
+import meridian.gateway.iso.Decider.Past;
+import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
@@ -19,15 +21,14 @@ import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
-import meridian.gateway.iso.Settler.Rejecting;
 import meridian.gateway.iso.Translator;
-import meridian.gateway.iso.Waivers;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
-import meridian.gateway.json.Vocabulary;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
@@ -38,6 +39,8 @@ final class IsoRoutes {
 
     /// About the least that a sound one takes in a body. An empty one takes a few bytes, and as much memory.
     private static final long BYTES_OF_A_TRANSACTION = 400;
+
+    private static final long STARTED_MS = System.currentTimeMillis();
 
     private IsoRoutes() {}
 
@@ -50,15 +53,13 @@ final class IsoRoutes {
                 Set.of("await", "timeout_ms", "label", "after"),
                 IsoRoutes::payTranslated);
         api.add("POST", "/v1/directory/reload", Set.of(), IsoRoutes::reload);
-        api.add("POST", "/v1/waivers/{id}", Set.of(), IsoRoutes::waive);
+        api.add("GET", "/v1/agents", List.of(Scope.READ, Scope.PAY), Set.of("timeout_ms"), IsoRoutes::agents);
     }
 
-    private static CompletionStage<Response> waive(Call call) {
-        call.request().requireNoBody();
-        UUID id = Vocabulary.id(call.request().pathParameter("id"));
+    private static CompletionStage<Response> agents(Call call) {
         return call.answer(
-                Waivers.give(id, call.gateway()).thenApply(_ -> Json.object().put("waived", id.toString())),
-                json -> Response.json(200, json));
+                call.gateway().confirmRoster(call.readTimeout()),
+                _ -> Response.json(200, AgentsJson.write(call.gateway().agents())));
     }
 
     private static CompletionStage<Response> pay(Call call) {
@@ -82,13 +83,13 @@ final class IsoRoutes {
             Pacs002.write(body, document.unhandled(), payments, settlements);
             return Response.of(200, XML, body.toByteArray());
         };
-        if (!wasProven
-                || payments.stream()
-                        .map(Payment::instruction)
-                        .anyMatch(each -> each.from() == null || each.to() == null)) {
+        if (!wasProven || payments.stream().anyMatch(payment -> mayRestOnNews(payment, call))) {
             if (call.rosterCheck() == Call.RosterCheck.FAILED) {
-                return CompletableFuture.completedFuture(report.apply(
-                        Collections.nCopies(payments.size(), Settlement.uncertified(Status.PENDING, "unavailable"))));
+                var decider = new Decider(
+                        Settler.payersAt(call.gateway()), call.gateway().bank(), Rejecting.ALL, Past.ASSUMED);
+                return CompletableFuture.completedFuture(report.apply(instructions.stream()
+                        .map(each -> Settlement.uncertified(decider.decide(each).id(), Status.PENDING, "unavailable"))
+                        .toList()));
             }
             call.requireCurrentRoster();
         }
@@ -109,9 +110,19 @@ final class IsoRoutes {
                 });
     }
 
+    /// A bank may have joined a moment ago, or an agent been registered.
+    private static boolean mayRestOnNews(Payment payment, Call call) {
+        Instruction read = payment.instruction();
+        return read.from() == null
+                || read.to() == null
+                || payment.payerBank() != call.gateway().bank();
+    }
+
     /// Whether this bank has a word on a transaction whose debtor the directory has at another.
     private static boolean isOwn(Settlement found) {
-        return !found.answer().status().isOpen() && !found.answer().reason().equals(Obstacle.FOREIGN_ACCOUNT.label());
+        boolean isForeign = found.answer().reason().equals(Obstacle.FOREIGN_ACCOUNT.label());
+        return !found.answer().status().isOpen()
+                && !(isForeign && found.appliedAt().isEmpty());
     }
 
     /// The caller has its own directory, which it can correct.
@@ -125,7 +136,7 @@ final class IsoRoutes {
                 settlements -> Response.json(
                         200,
                         json -> InstructionJson.writeOutcomes(
-                                json, instructions, settlements, call.gateway().roster())));
+                                json, settlements, call.gateway().roster())));
     }
 
     private static CompletionStage<Response> settle(
@@ -152,16 +163,16 @@ final class IsoRoutes {
         return new Settler(
                 call.gateway(),
                 call.tenant().saltKeys(),
-                call.tenant().inheritance(),
-                call.tenant().unsealed(),
+                STARTED_MS,
+                null,
                 System::nanoTime,
                 call.request().thread());
     }
 
     private static List<Payment> translate(Call call, Document document) {
-        var genesis = call.gateway().genesis();
-        Directory directory = call.tenant().directory().under(call.gateway().roster());
-        var translator = new Translator(directory, genesis.currency(), genesis.decimals(), System.currentTimeMillis());
+        Payers payers = Settler.payersAt(call.gateway());
+        Directory directory = call.tenant().directory().under(payers.roster());
+        var translator = new Translator(directory, payers, Route.INSTANT_LIMIT, System.currentTimeMillis());
         return translator.translate(document.messages());
     }
 

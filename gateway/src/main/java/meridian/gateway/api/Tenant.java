@@ -17,9 +17,7 @@ import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.DirectoryFile;
-import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.UnsealedTransfers;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
 
@@ -36,8 +34,6 @@ public final class Tenant {
     private final AtomicLongArray certificates = new AtomicLongArray(Basis.values().length);
     private final Timer writes;
     private final DirectoryFile directory;
-    private final Inheritance inheritance;
-    private final UnsealedTransfers unsealed;
     private final SaltKeys saltKeys;
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
@@ -48,12 +44,9 @@ public final class Tenant {
             Path paymentKeyFile,
             Path gatewayKeyFile,
             DirectoryFile directory,
-            Inheritance inheritance,
             SaltKeys saltKeys,
             Metrics metrics) {
         this.directory = directory;
-        this.inheritance = inheritance;
-        this.unsealed = UnsealedTransfers.in(hosted.dataFolder(), hosted.gateway());
         this.saltKeys = saltKeys;
         this.name = name;
         this.hosted = hosted;
@@ -124,14 +117,6 @@ public final class Tenant {
 
     DirectoryFile directory() {
         return directory;
-    }
-
-    Inheritance inheritance() {
-        return inheritance;
-    }
-
-    UnsealedTransfers unsealed() {
-        return unsealed;
     }
 
     SaltKeys saltKeys() {

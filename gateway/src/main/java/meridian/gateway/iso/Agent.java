@@ -46,18 +46,6 @@ public record Agent(String bic, String system, String memberId, String otherSche
         return memberId.isEmpty() ? List.of(other) : List.of(member, other);
     }
 
-    static Agent of(Message.Party debtor) {
-        return new Agent(debtor.bic(), debtor.memberId(), debtor.otherAgent());
-    }
-
-    static Agent withBic(String bic) {
-        return new Agent(bic, "", "");
-    }
-
-    static Agent withMemberId(String id) {
-        return new Agent("", id, "");
-    }
-
     /// What a member id has behind [#NAMED]. Null unless a bank could ever have that name.
     static @Nullable String bankNamedBy(String id) {
         if (!id.startsWith(NAMED)) return null;

@@ -57,7 +57,7 @@ final class Content {
                     .filter(each -> !each.equals(written))
                     .distinct()
                     .toList();
-            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false, false);
+            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false);
         }
 
         private Hash in(int era) {
@@ -114,6 +114,14 @@ final class Content {
         isReshaped |= parts.stream().anyMatch(Hashes::isReshaped);
         if (parts.stream().allMatch(part -> part.inEras.isEmpty())) token('#', text.apply(Hashes::written));
         else token('#', text.apply(Hashes::written), era -> text.apply(part -> part.in(era)));
+    }
+
+    /// What [#finish] would give after this note, which is not added.
+    Hashes finishedWith(String note) {
+        flush();
+        byte[] last = (MARK + "#" + normalised(note)).getBytes(UTF_8);
+        Function<MessageDigest, Hash> finished = each -> Hash.at(copyOf(each).digest(last), 0);
+        return new Hashes(finished.apply(digest), eras.stream().map(finished).toList(), isReshaped);
     }
 
     /// Of all that was added since the last call.

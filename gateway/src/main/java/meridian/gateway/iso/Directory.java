@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import meridian.gateway.iso.AgentTable.Known;
-import meridian.gateway.iso.Inheritance.Listing;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -107,18 +106,6 @@ public final class Directory {
             LOG.log(Level.ERROR, e.getMessage() + ", so it names no bank until the row is put right");
         }
         return new Directory(rows, changes, known);
-    }
-
-    /// Every bank that any row, overridden or not, gives an agent.
-    List<Listing> listings() {
-        var listings = new ArrayList<Listing>();
-        for (List<DirectoryRows.Agent> some : List.of(rows.agents(), changes.overridden(), changes.agents())) {
-            for (DirectoryRows.Agent row : some) {
-                Agent identifier = row.isBic() ? Agent.withBic(row.identifier()) : Agent.withMemberId(row.identifier());
-                if (!row.bank().isEmpty()) listings.add(new Listing(identifier, row.bank()));
-            }
-        }
-        return listings;
     }
 
     /// The last `bic` or `member` row of each identifier, also if that removes it.

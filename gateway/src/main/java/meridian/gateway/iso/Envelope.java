@@ -41,7 +41,7 @@ final class Envelope {
     private int room;
 
     /// What the business header before the next message says of it.
-    boolean isPossibleDuplicate;
+    private boolean isPossibleDuplicate;
 
     Envelope(XMLStreamReader2 xml, int maxTransactions) {
         this.xml = xml;
@@ -68,7 +68,7 @@ final class Envelope {
         } else if (!type.startsWith(NAME)) {
             note(type, skip(1));
         } else if (name.equals("FIToFICstmrCdtTrf")) {
-            messages.add(new MessageReader(xml, room).read());
+            messages.add(new MessageReader(xml, room, isPossibleDuplicate).read());
             room -= messages.getLast().transactions().size();
         } else if (name.equals("CdtTrfTxInf")) {
             throw malformed(xml.getLocation(), "this CdtTrfTxInf is in no pacs.008 (FIToFICstmrCdtTrf)");

@@ -1,10 +1,7 @@
 package meridian.gateway.iso;
 
-import java.nio.ByteBuffer;
-import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.function.IntFunction;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.Writer;
@@ -15,33 +12,25 @@ final class Ids {
 
     private Ids() {}
 
-    /// The id of a transaction that has no UETR.
+    /// The id of a transaction that has a `TxId` and no UETR.
+    static UUID ofTransaction(String agent, String transactionId, String day) {
+        return derived(Sha256.of(
+                "pacs.008-id/2", out -> out.text(agent).text(transactionId).text(day)));
+    }
+
+    /// The id of one that has neither and, up to release 3.0.0, of any that has no UETR.
     ///
     /// @param identifiers a line for each
     /// @param place among its message's transactions that have these, from 1
     static UUID derived(String identifiers, int place) {
-        return derivedFrom(identifiers).apply(place);
+        var out = new Writer().text("pacs.008-id/1");
+        for (String identifier : identifiers.split("\n", -1)) out.text(identifier);
+        return derived(Hash.at(Sha256.digest().digest(out.u32(place).toBytes()), 0));
     }
 
     static UUID derived(Hash hash) {
         // Version 8, so that it can never equal a UETR, which is version 4.
         return new UUID((hash.a() & ~0xF000L) | 0x8000L, (hash.b() & ~(1L << 62)) | Long.MIN_VALUE);
-    }
-
-    /// Gives the id of each place, on one thread.
-    static IntFunction<UUID> derivedFrom(String identifiers) {
-        var out = new Writer().text("pacs.008-id/1");
-        for (String identifier : identifiers.split("\n", -1)) out.text(identifier);
-        byte[] message = out.u32(0).toBytes();
-        var end = ByteBuffer.wrap(message).slice(message.length - Integer.BYTES, Integer.BYTES);
-        var hash = new byte[Hash.BYTES];
-        MessageDigest digest = Sha256.digest();
-        return place -> {
-            end.putInt(0, place);
-            digest.update(message);
-            Sha256.finishInto(digest, hash, 0);
-            return derived(Hash.at(hash, 0));
-        };
     }
 
     static boolean mayBeDerived(UUID id) {

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.joining;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import meridian.gateway.json.Bodies;
 import meridian.gateway.json.Fields;
 import meridian.gateway.json.Invalid;
@@ -30,26 +32,39 @@ import tools.jackson.databind.json.JsonMapper;
 /// An array of pacs.008 transactions that the caller has already put into the ledger's terms, as `submit` does
 /// with a file that is too large for one request or has several banks' payments.
 public final class InstructionJson {
-    private static final List<String> FIELDS = List.of(
-            "id",
-            "content",
-            "from",
-            "to",
-            "amount",
-            "deadline_ms",
-            "obstacle",
-            "first_twin",
-            "identifiers",
-            "other_contents",
-            "version",
-            "listed",
-            "uetr",
-            "agent_bic",
-            "agent_member_id",
-            "agent_other_id");
+    private static final List<String> AGENT_FIELDS = List.of("bic", "system", "member_id", "other_scheme", "other_id");
+    private static final String DEBTOR_AGENT = "agent_";
+    private static final String INSTRUCTING_AGENT = "instructing_";
+
+    private static final List<String> FIELDS = Stream.concat(
+                    Stream.of(
+                            "id",
+                            "identifiers",
+                            "place",
+                            "date",
+                            "created",
+                            "duplicate",
+                            "twin",
+                            "former_twin",
+                            "content",
+                            "former_content",
+                            "other_contents",
+                            "version",
+                            "listed",
+                            "from",
+                            "to",
+                            "amount",
+                            "deadline_ms",
+                            "obstacle"),
+                    Stream.of(DEBTOR_AGENT, INSTRUCTING_AGENT)
+                            .flatMap(prefix -> AGENT_FIELDS.stream().map(prefix::concat)))
+            .toList();
 
     /// Four identifiers of 35 characters and a line feed. Form NFKC makes up to 18 characters of one.
     private static final int MAX_IDENTIFIERS_LENGTH = 4 * (35 * 18 + 1);
+
+    /// In each era: its content, its former content, and that bound to its twins.
+    private static final int MAX_CONTENTS_LENGTH = 3 * Versions.ERAS.size() * 2 * Hash.BYTES;
 
     private InstructionJson() {}
 
@@ -58,7 +73,9 @@ public final class InstructionJson {
         try (JsonParser parser = Bodies.parser(body)) {
             if (parser.nextToken() != JsonToken.START_ARRAY) throw new Invalid("malformed_json", "expected an array");
             var instructions = new ArrayList<Instruction>();
-            var fields = new Fields(FIELDS).allowing("identifiers", MAX_IDENTIFIERS_LENGTH);
+            var fields = new Fields(FIELDS)
+                    .allowing("identifiers", MAX_IDENTIFIERS_LENGTH)
+                    .allowing("other_contents", MAX_CONTENTS_LENGTH);
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 if (instructions.size() == Orders.MAX_ELEMENTS) {
                     throw new Invalid(413, "too_many_elements", "at most " + Orders.MAX_ELEMENTS + " elements");
@@ -74,15 +91,15 @@ public final class InstructionJson {
         }
     }
 
-    /// An ordinary outcome for each, with its `salt` if it has one, and the stored accounts if they differ.
-    public static void writeOutcomes(
-            JsonGenerator json, List<Instruction> instructions, List<Settlement> settlements, Roster roster) {
+    /// An ordinary outcome for each, with its `salt` and `applied_at` if it has them, and the stored accounts if they
+    /// differ.
+    public static void writeOutcomes(JsonGenerator json, List<Settlement> settlements, Roster roster) {
         json.writeStartArray();
-        for (int i = 0; i < settlements.size(); i++) {
-            Settlement settlement = settlements.get(i);
+        for (Settlement settlement : settlements) {
             json.writeStartObject();
-            OutcomeJson.writeFields(json, instructions.get(i).id().toString(), settlement.answer());
-            if (!settlement.salt().isEmpty()) json.writeStringProperty("salt", settlement.salt());
+            OutcomeJson.writeFields(json, settlement.id().toString(), settlement.answer());
+            writeUnlessEmpty(json, "salt", settlement.salt());
+            writeUnlessEmpty(json, "applied_at", settlement.appliedAt());
             if (settlement.stored() != null) {
                 json.writeStringProperty("from", nameOf(settlement.stored().from(), roster));
                 json.writeStringProperty("to", nameOf(settlement.stored().to(), roster));
@@ -98,8 +115,8 @@ public final class InstructionJson {
                 roster.hasBank(account.bank()) ? roster.bank(account.bank()).name() : "?");
     }
 
-    /// What [#writeOutcomes] adds to an ordinary outcome. Each is empty if it is absent.
-    public record Extras(String salt, String from, String to) {}
+    /// What [#writeOutcomes] adds to an ordinary outcome, and its id. Each text is empty if it is absent.
+    public record Extras(UUID id, String salt, String appliedAt, String from, String to) {}
 
     public static void readExtras(byte[] outcomes, Consumer<Extras> each) {
         try (JsonParser json = JsonMapper.shared().createParser(outcomes)) {
@@ -108,7 +125,11 @@ public final class InstructionJson {
                 if (token == JsonToken.VALUE_STRING) texts.put(json.currentName(), json.getString());
                 if (token != JsonToken.END_OBJECT) continue;
                 each.accept(new Extras(
-                        texts.getOrDefault("salt", ""), texts.getOrDefault("from", ""), texts.getOrDefault("to", "")));
+                        Vocabulary.id(texts.getOrDefault("id", "")),
+                        texts.getOrDefault("salt", ""),
+                        texts.getOrDefault("applied_at", ""),
+                        texts.getOrDefault("from", ""),
+                        texts.getOrDefault("to", "")));
                 texts.clear();
             }
         }
@@ -117,8 +138,13 @@ public final class InstructionJson {
     public static void write(
             JsonGenerator json, Instruction instruction, Function<AccountId, String> names, int decimals) {
         json.writeStartObject();
-        json.writeStringProperty("id", instruction.id().toString());
+        write(json, instruction.identity());
+        if (instruction.twins().byId()) json.writeBooleanProperty("twin", true);
+        if (instruction.twins().byTidyId()) json.writeBooleanProperty("former_twin", true);
         json.writeStringProperty("content", instruction.content().toString());
+        if (!instruction.formerContent().equals(instruction.content()))
+            json.writeStringProperty(
+                    "former_content", instruction.formerContent().toString());
         if (instruction.from() != null) json.writeStringProperty("from", names.apply(instruction.from()));
         if (instruction.to() != null) json.writeStringProperty("to", names.apply(instruction.to()));
         if (instruction.amount() > 0) json.writeStringProperty("amount", Amount.format(instruction.amount(), decimals));
@@ -127,15 +153,33 @@ public final class InstructionJson {
         }
         if (instruction.obstacle() != null)
             json.writeStringProperty("obstacle", instruction.obstacle().label());
-        if (instruction.firstTwin() != null) json.writeStringProperty("first_twin", "" + instruction.firstTwin());
-        if (!instruction.identifiers().isEmpty()) json.writeStringProperty("identifiers", instruction.identifiers());
         write(json, instruction.variants());
-        if (instruction.agent() instanceof Agent(String bic, String _, String memberId, String _, String otherId)) {
-            json.writeStringProperty("agent_bic", bic);
-            json.writeStringProperty("agent_member_id", memberId);
-            json.writeStringProperty("agent_other_id", otherId);
-        }
         json.writeEndObject();
+    }
+
+    private static void write(JsonGenerator json, Identity identity) {
+        if (identity.uetr() != null)
+            json.writeStringProperty("id", identity.uetr().toString());
+        writeUnlessEmpty(json, "identifiers", identity.identifiers());
+        if (identity.place() > 1) json.writeNumberProperty("place", identity.place());
+        json.writeStringProperty("date", identity.date());
+        json.writeStringProperty("created", identity.created());
+        if (identity.isFlagged()) json.writeBooleanProperty("duplicate", true);
+        write(json, DEBTOR_AGENT, identity.debtorAgent());
+        if (!identity.payerAgent().equals(identity.debtorAgent()))
+            write(json, INSTRUCTING_AGENT, identity.payerAgent());
+    }
+
+    /// The BIC is written even if it is empty, to show that the agent is given.
+    private static void write(JsonGenerator json, String prefix, Agent agent) {
+        List<String> texts =
+                List.of(agent.bic(), agent.system(), agent.memberId(), agent.otherScheme(), agent.otherId());
+        json.writeStringProperty(prefix + AGENT_FIELDS.getFirst(), texts.getFirst());
+        for (int i = 1; i < texts.size(); i++) writeUnlessEmpty(json, prefix + AGENT_FIELDS.get(i), texts.get(i));
+    }
+
+    private static void writeUnlessEmpty(JsonGenerator json, String name, String text) {
+        if (!text.isEmpty()) json.writeStringProperty(name, text);
     }
 
     private static void write(JsonGenerator json, Variants variants) {
@@ -146,7 +190,6 @@ public final class InstructionJson {
         }
         if (variants.version() > 0) json.writeNumberProperty("version", variants.version());
         if (variants.isListed()) json.writeBooleanProperty("listed", true);
-        if (variants.hasUetr()) json.writeBooleanProperty("uetr", true);
     }
 
     private static Variants variants(Fields fields) {
@@ -157,7 +200,7 @@ public final class InstructionJson {
         }
         long version = fields.has("version") ? fields.number("version") : 0;
         if (version > Versions.UNSTATED) throw new Invalid("wrong_type", "'version' is at most " + Versions.UNSTATED);
-        return new Variants(contents, (int) version, fields.flag("listed"), fields.flag("uetr"));
+        return new Variants(contents, (int) version, fields.flag("listed"));
     }
 
     private static Instruction instruction(Fields fields, Vocabulary words) {
@@ -166,23 +209,47 @@ public final class InstructionJson {
         AccountId from = isWhole || fields.has("from") ? words.ownAccount(fields.text("from")) : null;
         AccountId to = isWhole || fields.has("to") ? words.account(fields.text("to")) : null;
         return new Instruction(
-                Vocabulary.newId(fields.text("id")),
+                identity(fields),
+                new Instruction.Twins(fields.flag("twin"), fields.flag("former_twin")),
                 content(fields.text("content")),
+                content(fields.text(fields.has("former_content") ? "former_content" : "content")),
                 variants(fields),
                 from,
                 to,
                 isWhole || fields.has("amount") ? words.amount(fields.text("amount")) : 0,
                 fields.has("deadline_ms") ? fields.number("deadline_ms") : Operation.NO_DEADLINE,
-                obstacle,
-                fields.has("first_twin") ? Vocabulary.id(fields.text("first_twin")) : null,
-                fields.has("identifiers") ? fields.text("identifiers") : "",
-                agent(fields));
+                obstacle);
     }
 
-    private static @Nullable Agent agent(Fields fields) {
-        if (!fields.has("agent_bic") && !fields.has("agent_member_id") && !fields.has("agent_other_id")) return null;
-        UnaryOperator<String> text = name -> fields.has(name) ? fields.text(name) : "";
-        return new Agent(text.apply("agent_bic"), text.apply("agent_member_id"), text.apply("agent_other_id"));
+    /// The gateway works out the id and the payer itself, so no caller can have two banks pay one transaction.
+    private static Identity identity(Fields fields) {
+        if (fields.has("id") == fields.has("identifiers"))
+            throw new Invalid("missing_field", "give the UETR as 'id', or else 'identifiers'");
+        String identifiers = fields.has("id") ? "" : fields.text("identifiers");
+        if (!fields.has("id") && identifiers.chars().filter(c -> c == '\n').count() != 3)
+            throw new Invalid("wrong_type", "'identifiers' has four lines: MsgId, InstrId, EndToEndId and TxId");
+        long place = fields.has("place") ? fields.number("place") : 1;
+        if (place < 1 || place > Integer.MAX_VALUE) throw new Invalid("wrong_type", "'place' counts from 1");
+        Agent debtor = agent(fields, DEBTOR_AGENT);
+        if (debtor == null) throw new Invalid("missing_field", "the debtor's agent is missing, such as 'agent_bic'");
+        return new Identity(
+                fields.has("id") ? Vocabulary.newId(fields.text("id")) : null,
+                identifiers,
+                fields.has("id") ? 0 : (int) place,
+                debtor,
+                Objects.requireNonNullElse(agent(fields, INSTRUCTING_AGENT), debtor),
+                fields.text("date"),
+                fields.text("created"),
+                fields.flag("duplicate"));
+    }
+
+    private static @Nullable Agent agent(Fields fields, String prefix) {
+        if (AGENT_FIELDS.stream().map(prefix::concat).noneMatch(fields::has)) return null;
+        List<String> texts = AGENT_FIELDS.stream()
+                .map(prefix::concat)
+                .map(name -> fields.has(name) ? fields.text(name) : "")
+                .toList();
+        return new Agent(texts.get(0), texts.get(1), texts.get(2), texts.get(3), texts.get(4));
     }
 
     private static Hash content(String hex) {

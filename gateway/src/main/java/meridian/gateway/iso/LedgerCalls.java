@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -14,24 +15,23 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import meridian.client.Answer;
+import meridian.client.Answers;
 import meridian.client.Await;
-import meridian.client.GatewayState;
-import meridian.client.Lookup;
+import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.protocol.agent.AgentView;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
-import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
-/// What settling one request asks of the ledger on the side, all by one deadline.
-/// A future fails as a [Gateway]'s read does.
+/// What settling one request asks of the ledger, all by one deadline. A future fails as a [Gateway]'s read does.
 final class LedgerCalls {
     /// An outcome never changes, so it matters not how fresh a read of it is.
     static final long ANY_HEIGHT = 1;
@@ -40,7 +40,20 @@ final class LedgerCalls {
     static final long NEWEST = 0;
 
     private static final int IDS_AT_ONCE = 8192;
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    /// An id is taken by an operation that has no outcome yet, and can still be lost.
+    static final class StillOpen extends RuntimeException {
+        private final transient Answer answer;
+
+        StillOpen(Answer answer) {
+            super(null, null, false, false);
+            this.answer = answer;
+        }
+
+        Answer answer() {
+            return answer;
+        }
+    }
 
     private final LongSupplier nanoTime;
     private final Executor executor;
@@ -57,77 +70,47 @@ final class LedgerCalls {
         deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
     }
 
-    /// For work that belongs to no request.
-    static LedgerCalls inBackground(Gateway gateway) {
-        return new LedgerCalls(gateway, System::nanoTime, Thread::startVirtualThread, Await.COMMIT, PATIENCE);
-    }
-
-    /// Waits until the deadline at most for work that goes on in the background.
-    <T> CompletableFuture<T> awaiting(Function<LedgerCalls, CompletableFuture<T>> work) {
-        return work.apply(inBackground(gateway))
-                .thenApply(Optional::of)
-                .completeOnTimeout(Optional.empty(), timeLeft().toNanos(), TimeUnit.NANOSECONDS)
-                .thenApplyAsync(
-                        done -> done.orElseThrow(() -> new UnavailableException("the register of agents is busy")),
-                        executor);
-    }
-
-    Notes notes() {
-        return new Notes(this);
-    }
-
-    int bank() {
-        return gateway.bank();
-    }
-
-    Roster founders() {
-        return gateway.genesis().roster();
-    }
-
-    /// Whether a release that claimed no agents may have run this ledger.
-    boolean predatesClaims() {
-        return gateway.genesis().admitsEarlierReleases();
-    }
-
-    boolean isFounder(Bank bank) {
-        return founders().hasBank(bank.index());
-    }
-
-    List<Bank> othersIn(Roster roster) {
-        return roster.banks().stream().filter(other -> other.index() != bank()).toList();
-    }
-
-    /// False too while this gateway has yet to learn its bank's name.
-    boolean isCalled(String name) {
-        Bank named = gateway.roster().bankNamed(name);
-        return named != null && named.index() == bank();
-    }
-
-    boolean sharesBicOf(Agent agent) {
-        return agent.restsOnSharedBic(founders(), gateway.roster());
-    }
-
-    boolean knowsOf(String bank) {
-        return gateway.roster().bankNamed(bank) != null;
-    }
-
     /// As far as this gateway knows. Such a bank can still read.
     boolean isSuspended() {
         Roster known = gateway.roster();
-        return known.hasBank(bank()) && known.bank(bank()).suspended();
+        return known.hasBank(gateway.bank()) && known.bank(gateway.bank()).suspended();
     }
 
-    /// It is no older than this call.
-    CompletableFuture<Roster> confirmedRoster() {
-        return gateway.confirmRoster(timeLeft()).thenApplyAsync(roster -> roster, executor);
+    /// Brings the gateway's roster and register up to date if it can, in half of the time.
+    CompletableFuture<?> refresh() {
+        return gateway.confirmRoster(timeLeft().dividedBy(2)).handleAsync((roster, _) -> roster, executor);
+    }
+
+    /// Before the switch, completes once the proven ledger time has passed those of these times that are near, or half
+    /// of the time left has gone.
+    CompletableFuture<?> timeReaching(long[] timesMs) {
+        if (Arrays.stream(timesMs).allMatch(time -> time <= gateway.agents().timeMillis()))
+            return completedFuture(timesMs);
+        return timeReaching(timesMs, timeLeft().dividedBy(2)).handleAsync((_, _) -> timesMs, executor);
+    }
+
+    private CompletableFuture<Void> timeReaching(long[] timesMs, Duration reserve) {
+        return gateway.confirmRoster(timeLeft().minus(reserve)).thenCompose(_ -> {
+            AgentView view = gateway.agents();
+            Duration patience = timeLeft().minus(reserve);
+            long reach = view.timeMillis() + patience.toMillis();
+            boolean isNear = Arrays.stream(timesMs).anyMatch(time -> time > view.timeMillis() && time < reach);
+            if (view.cutOver() != null || !isNear) return CompletableFuture.allOf();
+            return gateway.withOwnFloor()
+                    .certifiedHeight(gateway.status().height() + 1, patience)
+                    .thenCompose(_ -> timeReaching(timesMs, reserve));
+        });
+    }
+
+    CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn) {
+        return gateway.submit(packed, turn, await, timeLeft()).thenApplyAsync(answers -> answers, executor);
     }
 
     /// Submits operations in this order, and fails unless each gets a certified outcome, or another has its id.
-    CompletableFuture<List<Answer>> certified(List<? extends Operation> operations) {
+    CompletableFuture<List<Answer>> certified(List<Operation> operations) {
         var all = new ArrayList<Answer>(operations.size());
         CompletableFuture<Void> done = CompletableFuture.allOf();
-        for (int first = 0; first < operations.size(); first += IDS_AT_ONCE) {
-            var some = operations.subList(first, Math.min(first + IDS_AT_ONCE, operations.size()));
+        for (List<Operation> some : windowsOf(operations)) {
             done = done.thenCompose(_ -> gateway.submit(some, await, timeLeft()))
                     .thenAcceptAsync(
                             answers -> {
@@ -140,48 +123,12 @@ final class LedgerCalls {
 
     private static Answer requireCertified(Answer answer) {
         if (answer.status().isCertified() || answer.status() == Status.CONFLICT) return answer;
-        throw new UnavailableException("the register of agents could not be written");
-    }
-
-    /// The used ones, though a spare may miss the latest. A single id that this gateway knows needs no node.
-    CompletableFuture<Set<UUID>> knownAmong(List<UUID> ids) {
-        if (ids.size() != 1 || isSuspended()) return usedAmong(ids, ANY_HEIGHT);
-        return gateway.known(ids.getFirst(), timeLeft())
-                .thenComposeAsync(
-                        known -> known.isPresent() ? completedFuture(Set.copyOf(ids)) : usedAmong(ids, ANY_HEIGHT),
-                        executor);
-    }
-
-    /// Those whose outcome a spare's own index has. None at a writer, where a replay costs no round trip.
-    CompletableFuture<Set<UUID>> certifiedAtSpare(List<UUID> ids) {
-        GatewayState state = gateway.status().state();
-        if (state != GatewayState.SPARE && state != GatewayState.SUPERSEDED) return completedFuture(Set.of());
-        return indexedAmong(ids, Status::isCertified);
-    }
-
-    /// As far as this gateway's own index knows.
-    CompletableFuture<Set<UUID>> cancelledAmong(List<UUID> ids) {
-        return indexedAmong(ids, status -> status == Status.CANCELLED);
-    }
-
-    private CompletableFuture<Set<UUID>> indexedAmong(List<UUID> ids, Predicate<Status> isWanted) {
-        Set<UUID> found = ConcurrentHashMap.newKeySet();
-        return CompletableFuture.allOf(ids.stream()
-                        .map(id -> gateway.known(id, timeLeft()).thenAccept(known -> {
-                            if (known.isPresent() && isWanted.test(known.get().status())) found.add(id);
-                        }))
-                        .toArray(CompletableFuture<?>[]::new))
-                .handleAsync((_, _) -> found, executor);
-    }
-
-    Duration timeLeft() {
-        return Duration.ofNanos(Math.max(0, deadlineNanos - nanoTime.getAsLong()));
+        throw new UnavailableException("the outcome of a used id is not known");
     }
 
     CompletableFuture<Set<UUID>> usedAmong(List<UUID> ids, long minHeight) {
         CompletableFuture<Set<UUID>> all = completedFuture(new HashSet<>());
-        for (int first = 0; first < ids.size(); first += IDS_AT_ONCE) {
-            List<UUID> some = ids.subList(first, Math.min(first + IDS_AT_ONCE, ids.size()));
+        for (List<UUID> some : windowsOf(ids)) {
             all = all.thenCompose(used -> usedPositions(some, minHeight)
                     .thenApplyAsync(
                             positions -> {
@@ -201,28 +148,42 @@ final class LedgerCalls {
                 : reader.usedAmong(ids, minHeight, timeLeft());
     }
 
-    CompletableFuture<Boolean> hasOpened(Mark mark) {
-        return gateway.balance(mark.accountAt(bank()), NEWEST, timeLeft())
-                .thenApplyAsync(proof -> proof.state().isPresent(), executor);
+    /// Empty if the id is unused. It waits for an open one's outcome, and fails with [StillOpen] if none comes.
+    CompletableFuture<Optional<Stored>> stored(UUID id) {
+        return gateway.withOwnFloor().lookup(id, ANY_HEIGHT, timeLeft()).thenCompose(found -> {
+            Answer owner = found.answer();
+            if (owner == null) return completedFuture(Optional.empty());
+            if (owner.status().isCertified()) {
+                return gateway.receiptAt(owner.height(), owner.index(), timeLeft())
+                        .thenComposeAsync(receipt -> stored(receipt, owner), executor)
+                        .thenApply(Optional::of);
+            }
+            if (owner.reason().equals(Reasons.NOT_THE_WRITER)) throw new StillOpen(owner);
+            if (timeLeft().isZero()) throw new StillOpen(Answer.uncertified(Status.PENDING, Reasons.TIMEOUT));
+            return gateway.certifiedHeight(found.asOf() + 1, timeLeft()).thenCompose(_ -> stored(id));
+        });
     }
 
-    CompletableFuture<Lookup> lookup(UUID id) {
-        return gateway.withOwnFloor().lookup(id, ANY_HEIGHT, timeLeft());
+    private CompletableFuture<Stored> stored(Receipt receipt, Answer outcome) {
+        Operation operation = receipt.operation();
+        long timeMs = receipt.anchor().commit().timeMillis();
+        boolean isUnsealed = switch (operation) {
+            case Operation.Transfer transfer -> transfer.reference().isEmpty();
+            case Operation.Cancel cancel -> cancel.reference().isEmpty();
+            default -> false;
+        };
+        // Only a ledger that release 1.0.0 founded begins on version 1 of the rules.
+        if (!isUnsealed || gateway.genesis().rulesVersion() != 1)
+            return completedFuture(new Stored(operation, outcome, timeMs, false));
+        return versions.computeIfAbsent(receipt.height(), height -> gateway.blockVersion(height, timeLeft()))
+                .thenApplyAsync(version -> new Stored(operation, outcome, timeMs, version == 1), executor);
     }
 
-    CompletableFuture<Operation> operationOf(Answer certified) {
-        return gateway.receiptAt(certified.height(), certified.index(), timeLeft())
-                .thenApplyAsync(Receipt::operation, executor);
+    private static <T> List<List<T>> windowsOf(List<T> all) {
+        return all.stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList();
     }
 
-    /// Only such a ledger begins on version 1 of the rules.
-    boolean mayHaveRunFirstRelease() {
-        return gateway.genesis().rulesVersion() == 1;
-    }
-
-    CompletableFuture<Boolean> isOfFirstRelease(long height) {
-        if (!mayHaveRunFirstRelease()) return completedFuture(false);
-        return versions.computeIfAbsent(height, _ -> gateway.blockVersion(height, timeLeft()))
-                .thenApply(version -> version == 1);
+    private Duration timeLeft() {
+        return Duration.ofNanos(Math.max(0, deadlineNanos - nanoTime.getAsLong()));
     }
 }

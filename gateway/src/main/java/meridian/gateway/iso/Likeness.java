@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import meridian.client.Answer;
@@ -15,126 +16,128 @@ import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether the operation that the ledger holds under a transaction's id is that very transaction.
-final class Likeness {
+record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
     /// Pending: the transfer was sealed with a secret that this gateway lacks.
     private static final String SALT_KEY_MISSING = "salt_key_missing";
 
     /// Ends the reason of a transaction that cannot be compared, and may be what was paid under its id.
-    static final String ALREADY_APPLIED = ", but this id has already applied";
+    private static final String ALREADY_APPLIED = ", but this id has already applied";
 
-    static final Settlement DUPLICATE = Settlement.uncertified(Status.CONFLICT, Reasons.ID_REUSED);
+    private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
-    /// Neither settled nor rejected: it may be what was paid, and a rejection would have it paid again.
-    static final Settlement UNDECIDED =
-            Settlement.uncertified(Status.INVALID, Settlement.CONTENT_NOT_COMPARED + ALREADY_APPLIED);
+    static Settlement judge(Instruction sent, Stored stored, SaltKeys keys) {
+        return new Likeness(sent, stored, keys).judge();
+    }
 
-    private Likeness() {}
-
-    /// @param outcome of `stored`
-    static Settlement judge(Instruction sent, Operation stored, Answer outcome, SaltKeys keys) {
-        return switch (stored) {
+    private Settlement judge() {
+        return switch (stored.operation()) {
             case Operation.Transfer transfer
             when transfer.amount() == sent.amount() ->
-                transfer.reference().isEmpty()
-                        ? judgeUnsealed(sent, transfer, outcome)
-                        : judgeSealed(sent, transfer, outcome, keys);
-            case Operation.Cancel cancel when Spacings.isPointer(cancel.reference()) -> Spacings.TAKEN;
+                transfer.reference().isEmpty() ? judgeUnsealed(transfer) : judgeSealed(transfer);
+            // The payee's bank may yet post it, or may have.
+            case Operation.Hold hold
+            when hold.amount() == sent.amount() && mayHaveMoved(hold.from(), hold.to()) -> undecided();
             case Operation.Cancel cancel ->
-                cancel.reference().isEmpty()
-                        ? new Settlement(replayed(outcome, outcome.reason()), "")
-                        : judgeSealed(sent, cancel.reference(), outcome, keys);
-            default -> DUPLICATE;
+                cancel.reference().isEmpty() ? judgeBareCancel() : judgeRejection(cancel.reference());
+            default -> duplicate();
         };
     }
 
-    private static Settlement judgeSealed(Instruction sent, Operation.Transfer stored, Answer outcome, SaltKeys keys) {
-        Settlement found = judgeSealed(sent, stored.reference(), outcome, keys);
-        if (!found.equals(DUPLICATE)) return withAccounts(found, sent, stored);
-        boolean mayBeOfAnotherVersion = sent.variants().mayBeOfAnotherVersionThan(stored.reference());
-        return mayBeOfAnotherVersion && outcome.isApplied() && mayHaveHadAccountsOf(sent, stored)
-                ? UNDECIDED
-                : DUPLICATE;
-    }
-
-    private static Settlement judgeSealed(Instruction sent, Reference stored, Answer outcome, SaltKeys keys) {
-        OptionalInt keyId = Seal.keyIdOf(stored);
-        if (keyId.isEmpty()) return DUPLICATE;
-        for (Hash content : sent.variants().after(sent.content())) {
-            Seal seal = keys.sealWith(keyId.getAsInt(), content);
-            if (seal == null) return Settlement.uncertified(Status.PENDING, SALT_KEY_MISSING);
-            if (!seal.matches(stored)) continue;
-            String reason = outcome.status() == Status.CANCELLED ? whyRejected(sent, stored) : outcome.reason();
-            return new Settlement(replayed(outcome, reason), seal.salt());
+    private Settlement judgeSealed(Operation.Transfer transfer) {
+        Settlement found = judgeSeal(transfer.reference(), stored.outcome().reason());
+        if (found == null) {
+            boolean mayBeOfAnotherVersion = sent.variants().mayBeOfAnotherVersionThan(transfer.reference());
+            return mayBeOfAnotherVersion && mayHaveMoved(transfer.from(), transfer.to()) ? undecided() : duplicate();
         }
-        return DUPLICATE;
+        // The directory may have changed since.
+        boolean areAsSent = transfer.from().equals(sent.from()) && transfer.to().equals(sent.to());
+        if (areAsSent || found.salt().isEmpty()) return found;
+        return new Settlement(found.id(), found.answer(), found.salt(), transfer, "");
     }
 
     /// A rejection from before 3.0.0 has no reason, so the present one is all there is.
-    private static String whyRejected(Instruction sent, Reference stored) {
-        return Seal.reasonIn(stored)
-                .or(() -> Optional.ofNullable(sent.obstacle()).filter(Obstacle::canReject))
-                .map(Obstacle::label)
-                .orElse("");
+    private Settlement judgeRejection(Reference seal) {
+        Optional<Obstacle> sealed = Seal.reasonIn(seal);
+        if (sealed.filter(Obstacle::onlyHeldAPlace).isPresent()) return duplicate();
+        String reason = sealed.or(this::presentCause).map(Obstacle::label).orElse("");
+        Settlement found = judgeSeal(seal, reason);
+        if (found != null) return found;
+        boolean isTwins = sent.twins().byId() && sealed.equals(Optional.of(Obstacle.IDENTIFIERS_NOT_UNIQUE));
+        return isTwins ? replayed(reason, "") : duplicate();
     }
 
-    /// The directory may have changed since.
-    private static Settlement withAccounts(Settlement found, Instruction sent, Operation.Transfer stored) {
-        boolean areAsSent = stored.from().equals(sent.from()) && stored.to().equals(sent.to());
-        return areAsSent || found.salt().isEmpty() ? found : new Settlement(found.answer(), found.salt(), stored);
+    /// Release 1.0.0 rejected by a bare cancel, which from any later one is the bank's own.
+    private Settlement judgeBareCancel() {
+        Optional<Obstacle> cause = presentCause().filter(_ -> stored.isOfFirstRelease());
+        return replayed(cause.map(Obstacle::label).orElse(stored.outcome().reason()), "");
     }
 
-    /// Whether a settlement stands only if release 1.0.0 made the transfer. Any later one would have sealed it.
-    static boolean restsOnFirstRelease(Settlement found) {
-        return found.answer().reason().equals(Settlement.CONTENT_NOT_COMPARED);
+    private Optional<Obstacle> presentCause() {
+        return Optional.ofNullable(sent.obstacle()).filter(Obstacle::canReject);
     }
 
-    /// Release 1.0.0 rejected by a bare cancel, which from any later one is the bank's own. Null unless `stored` is
-    /// such
-    /// a cancel, and the transaction still has a cause.
-    static @Nullable Settlement asFirstReleaseRejected(Instruction sent, Operation stored, Answer outcome) {
-        if (!(stored instanceof Operation.Cancel cancel && cancel.reference().isEmpty())) return null;
-        Obstacle cause = sent.obstacle();
-        return cause == null || !cause.canReject() ? null : new Settlement(replayed(outcome, cause.label()), "");
-    }
-
-    /// Release 1.0.0 stored no more of a transaction than its accounts and its amount.
-    static boolean couldBe(Instruction sent, Operation.Transfer unsealed) {
-        return hasTermsOf(sent, unsealed) && hasAccountsOf(sent, unsealed);
-    }
-
-    private static boolean hasTermsOf(Instruction sent, Operation.Transfer unsealed) {
-        return unsealed.amount() == sent.amount()
-                && !unsealed.linked()
-                && unsealed.deadlineMs() == Operation.NO_DEADLINE
-                && sent.obstacle() != Obstacle.NO_PAYER_ACCOUNT
-                && sent.obstacle() != Obstacle.NO_PAYEE_ACCOUNT;
-    }
-
-    private static boolean hasAccountsOf(Instruction sent, Operation.Transfer stored) {
-        return mayBe(sent.from(), stored.from()) && mayBe(sent.to(), stored.to());
-    }
-
-    private static boolean mayHaveHadAccountsOf(Instruction sent, Operation.Transfer stored) {
-        return sent.variants().isListed() || hasAccountsOf(sent, stored);
-    }
-
-    private static Settlement judgeUnsealed(Instruction sent, Operation.Transfer stored, Answer outcome) {
-        if (!hasTermsOf(sent, stored) || !mayHaveHadAccountsOf(sent, stored)) return DUPLICATE;
-        if (!hasAccountsOf(sent, stored)) return outcome.isApplied() ? UNDECIDED : DUPLICATE;
-        if (!outcome.isApplied()) return new Settlement(replayed(outcome, outcome.reason()), "");
-        if (sent.from() == null || sent.to() == null) {
-            return Settlement.uncertified(
-                    Status.INVALID, requireNonNull(sent.obstacle()).label() + ALREADY_APPLIED);
+    /// Null if it is no seal of this transaction.
+    private @Nullable Settlement judgeSeal(Reference reference, String reason) {
+        OptionalInt keyId = Seal.keyIdOf(reference);
+        if (keyId.isEmpty()) return null;
+        for (Hash content : sent.contents()) {
+            Seal seal = keys.sealWith(keyId.getAsInt(), content);
+            if (seal == null) return Settlement.uncertified(stored.id(), Status.PENDING, SALT_KEY_MISSING);
+            if (seal.matches(reference)) return replayed(reason, seal.salt());
         }
-        return new Settlement(replayed(outcome, Settlement.CONTENT_NOT_COMPARED), "");
+        return null;
     }
 
-    private static boolean mayBe(@Nullable AccountId mapped, AccountId stored) {
-        return mapped == null || mapped.equals(stored);
+    /// Release 1.0.0 stored no more of a transaction than its accounts and its amount. Any later one would have sealed
+    /// it, so that is a transfer from JSON.
+    private Settlement judgeUnsealed(Operation.Transfer transfer) {
+        if (transfer.linked() || transfer.deadlineMs() != Operation.NO_DEADLINE) {
+            return mayHaveMoved(transfer.from(), transfer.to()) ? undecided() : duplicate();
+        }
+        if (!stored.outcome().isApplied()) {
+            boolean isAlike = givesBothAccounts() && hasAccounts(transfer.from(), transfer.to());
+            return isAlike ? replayed(stored.outcome().reason(), "") : duplicate();
+        }
+        if (!mayHaveMoved(transfer.from(), transfer.to())) return duplicate();
+        if (!hasAccounts(transfer.from(), transfer.to())) return undecided();
+        if (sent.from() == null || sent.to() == null) {
+            String why = requireNonNull(sent.obstacle()).label();
+            return Settlement.uncertified(stored.id(), Status.INVALID, why + ALREADY_APPLIED);
+        }
+        // One that was made much later may be next month's order.
+        boolean isOfItsTime = Age.of(sent.identity(), null).earliestMs() <= stored.timeMs() + DAY_MS;
+        return stored.isOfFirstRelease() && isOfItsTime ? replayed(Settlement.CONTENT_NOT_COMPARED, "") : undecided();
+    }
+
+    /// Whether the stored operation applied, between accounts that may have been this transaction's at the time.
+    private boolean mayHaveMoved(AccountId from, AccountId to) {
+        return stored.outcome().isApplied()
+                && givesBothAccounts()
+                && (sent.variants().isListed() || hasAccounts(from, to));
+    }
+
+    private boolean givesBothAccounts() {
+        return sent.obstacle() != Obstacle.NO_PAYER_ACCOUNT && sent.obstacle() != Obstacle.NO_PAYEE_ACCOUNT;
+    }
+
+    private boolean hasAccounts(AccountId from, AccountId to) {
+        return (sent.from() == null || sent.from().equals(from))
+                && (sent.to() == null || sent.to().equals(to));
+    }
+
+    private Settlement duplicate() {
+        return Settlement.uncertified(stored.id(), Status.CONFLICT, Reasons.ID_REUSED);
+    }
+
+    /// Neither settled nor rejected: it may be what was paid, and a rejection would have it paid again.
+    private Settlement undecided() {
+        return Settlement.uncertified(stored.id(), Status.INVALID, Settlement.CONTENT_NOT_COMPARED + ALREADY_APPLIED);
     }
 
     /// What was stored is known from a receipt, and so from the COMMIT certificate.
-    private static Answer replayed(Answer outcome, String reason) {
-        return new Answer(outcome.status(), reason, outcome.height(), outcome.index(), true, Basis.COMMIT);
+    private Settlement replayed(String reason, String salt) {
+        Answer outcome = stored.outcome();
+        var answer = new Answer(outcome.status(), reason, outcome.height(), outcome.index(), true, Basis.COMMIT);
+        return new Settlement(stored.id(), answer, salt);
     }
 }

@@ -2,10 +2,8 @@ package meridian.gateway.iso;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
-import org.jspecify.annotations.Nullable;
 
 /// One pacs.008 as its sender wrote it, before any question of whether this ledger can take it. Text that the message
 /// does not have is empty.
@@ -15,14 +13,13 @@ import org.jspecify.annotations.Nullable;
 public record Message(String version, String id, boolean totalsAgree, List<Transaction> transactions) {
     /// One credit transfer.
     ///
-    /// @param id the UETR, or else derived from the message's identifiers
     /// @param content the hash of all that it says, which a true resend has too
+    /// @param formerContent see [Instruction]
     /// @param amount the interbank settlement amount, with the decimals that were written
-    /// @param firstTwin if it is one of several [Twins], the id of the first
-    /// @param identifiers see [Instruction]
     public record Transaction(
-            UUID id,
+            Identity identity,
             Hash content,
+            Hash formerContent,
             Variants variants,
             References references,
             String currency,
@@ -31,14 +28,13 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
             Period period,
             Party debtor,
             Party creditor,
-            Route route,
-            @Nullable UUID firstTwin,
-            String identifiers) {
-        Transaction asTwin(UUID first, Hash withTwins, Variants ofThat) {
+            Route route) {
+        Transaction formerly(Hash withTwins, Variants ofThat) {
             return new Transaction(
-                    id,
+                    identity,
+                    content,
                     withTwins,
-                    ofThat,
+                    variants.and(ofThat),
                     references,
                     currency,
                     amount,
@@ -46,9 +42,7 @@ public record Message(String version, String id, boolean totalsAgree, List<Trans
                     period,
                     debtor,
                     creditor,
-                    route,
-                    first,
-                    identifiers);
+                    route);
         }
     }
 

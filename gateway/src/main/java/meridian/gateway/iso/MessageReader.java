@@ -45,10 +45,11 @@ final class MessageReader {
 
     private final XMLStreamReader2 xml;
     private final int maxTransactions;
+    private final boolean isFlagged;
     private final Map<Field, String> values = new EnumMap<>(Field.class);
     private final Map<String, List<Integer>> placesByIdentifiers = new HashMap<>();
     private final List<Transaction> transactions = new ArrayList<>();
-    private final List<Content.Hashes> contents = new ArrayList<>();
+    private final List<Content.Hashes> formerContents = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
     private final Content content = new Content();
     private final RouteTerms terms = new RouteTerms();
@@ -57,7 +58,9 @@ final class MessageReader {
     private Content.@Nullable Hashes sharedTerms;
     private String currency = "";
 
-    MessageReader(XMLStreamReader2 xml, int maxTransactions) {
+    /// @param isFlagged whether its business header calls it a duplicate, or a possible one
+    MessageReader(XMLStreamReader2 xml, int maxTransactions, boolean isFlagged) {
+        this.isFlagged = isFlagged;
         this.xml = xml;
         this.maxTransactions = maxTransactions;
     }
@@ -150,12 +153,23 @@ final class MessageReader {
         BigDecimal amount = decimal(Field.AMOUNT);
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
         String identifiers = references.uetr().isEmpty() ? identifiers(references) : "";
-        int place = identifiers.isEmpty() ? 0 : takePlace(identifiers);
-        contents.add(finishContent(sharedTerms, date, references));
+        Route route = terms.take(this::text);
+        var identity = new Identity(
+                identifiers.isEmpty() ? uetr(references.uetr()) : null,
+                identifiers,
+                identifiers.isEmpty() ? 0 : takePlace(identifiers),
+                route.debtor().agent(),
+                route.payerAgent(),
+                date,
+                text(Field.CREATED),
+                isFlagged);
+        Content.Hashes present = finishContent(sharedTerms, identity);
+        Content.Hashes former = formerContents.getLast();
         transactions.add(new Transaction(
-                place > 0 ? Ids.derived(identifiers, place) : uetr(references.uetr()),
-                contents.getLast().written(),
-                contents.getLast().variants(version),
+                identity,
+                present.written(),
+                former.written(),
+                present.variants(version).and(former.variants(version)),
                 references,
                 currency,
                 amount,
@@ -181,37 +195,40 @@ final class MessageReader {
                         Field.CREDITOR_AGENT,
                         Field.CREDITOR_IBAN,
                         Field.CREDITOR_ACCOUNT),
-                terms.take(this::text),
-                null,
-                place == 1 ? identifiers : ""));
+                route));
         OF_TRANSACTION.forEach(values::remove);
     }
 
-    /// A UETR names a transaction in any message. Without one it belongs to its message, and if it has no date either,
-    /// the day on which that was made is all that tells this month's order from the last.
-    private Content.Hashes finishContent(Content.Hashes headerTerms, String date, References references) {
-        boolean hasUetr = !references.uetr().isEmpty();
+    /// A UETR or a `TxId` names a transaction in any message. With neither it belongs to its message, as it did with no
+    /// UETR up to release 3.0.0. With no UETR and no date, the day on which its message was made is all that tells
+    /// this month's order from the last.
+    private Content.Hashes finishContent(Content.Hashes headerTerms, Identity identity) {
         content.note(List.of(headerTerms), "");
-        content.note(date.isEmpty() && !hasUetr ? dayOf(text(Field.CREATED)) : date);
-        content.note(hasUetr ? "" : required(Field.MESSAGE_ID));
-        Content.Hashes hash = content.finish();
-        // A message that holds a transaction twice asks for the money twice, so the copy is no resend.
-        int occurrence = timesRepeated.merge(hash.written(), 1, Integer::sum);
-        if (occurrence == 1) return hash;
-        content.note(List.of(hash), " " + occurrence);
+        content.note(identity.date().isEmpty() && !identity.hasUetr() ? dayOf(identity.created()) : identity.date());
+        Content.Hashes inAnyMessage = identity.isNamed() && !identity.hasUetr() ? content.finishedWith("") : null;
+        content.note(identity.hasUetr() ? "" : required(Field.MESSAGE_ID));
+        Content.Hashes former = content.finish();
+        int occurrence = timesRepeated.merge(former.written(), 1, Integer::sum);
+        formerContents.add(numbered(former, occurrence));
+        return inAnyMessage == null ? formerContents.getLast() : numbered(inAnyMessage, occurrence);
+    }
+
+    /// A message that holds a transaction twice asks for the money twice, so the copy is no resend.
+    private Content.Hashes numbered(Content.Hashes hashes, int occurrence) {
+        if (occurrence == 1) return hashes;
+        content.note(List.of(hashes), " " + occurrence);
         return content.finish();
     }
 
-    /// Makes the content of each of several [Twins] cover them all.
+    /// Earlier releases paid transactions that share all their identifiers, and the content of each covered them all.
     private void bindTwins(List<Integer> places) {
         if (places.size() == 1) return;
-        for (int place : places) content.note(List.of(contents.get(place)), "");
+        for (int place : places) content.note(List.of(formerContents.get(place)), "");
         Content.Hashes all = content.finish();
-        UUID first = transactions.get(places.getFirst()).id();
         for (int place : places) {
-            content.note(List.of(contents.get(place), all), "");
+            content.note(List.of(formerContents.get(place), all), "");
             Content.Hashes bound = content.finish();
-            transactions.set(place, transactions.get(place).asTwin(first, bound.written(), bound.variants(version)));
+            transactions.set(place, transactions.get(place).formerly(bound.written(), bound.variants(version)));
         }
     }
 
@@ -223,8 +240,6 @@ final class MessageReader {
         return date.substring(0, Math.min(date.length(), DATE_LENGTH));
     }
 
-    /// Only identifiers go in. With an amount or a time, a resend that differs in one would be paid again, where now
-    /// it is a conflict. Transactions that share all their identifiers are told apart by their order.
     private String identifiers(References references) {
         return Stream.of(
                         required(Field.MESSAGE_ID),

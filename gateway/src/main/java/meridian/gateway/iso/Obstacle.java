@@ -14,30 +14,22 @@ public enum Obstacle {
     NO_PAYEE_ACCOUNT(5, "AC03", true),
     /// The settlement date is no date, or a time to settle by, or from, has no date or no offset from UTC.
     UNCLEAR_SETTLEMENT_TIME(6, "DT01", true),
-    /// It is one of several [Twins], and their ids belong to another message.
+    /// Release 3.0.0 stored this for a twin whose id belonged to another message.
     ID_REUSED(7, "AM05", true),
-    /// It is the first of several [Twins], and another bank pays it.
+    /// Release 3.0.0 stored this for a first twin that another bank paid.
     PAID_BY_ANOTHER_BANK(8, "NARR", true),
-    /// It is one of several [Twins], and the first has left its id unused, for any message to take.
-    FIRST_TWIN_INVALID(0, "", false),
-    /// It may be one of the [MovedTwins], and its caller has not given the identifiers that would show it.
-    IDENTIFIERS_MISSING(0, "", false),
-    /// Another request settles it. Here it only shows that it is not one of the [MovedTwins].
-    SENT_APART(0, "", false),
-    /// The same, and the request has no room for all such. So a twin that it lacks need not have moved.
-    MORE_SENT_APART(0, "", false),
-    /// Its identifiers were first sent in another of their [Spacings].
-    SPACED_OTHERWISE(0, "", false),
+    /// It has no UETR, and another transaction of its message has the same id.
+    IDENTIFIERS_NOT_UNIQUE(15, "AM05", true),
     /// It is another bank's, so this one only says whether it has paid it.
     FOREIGN_ACCOUNT(0, "", false),
-    /// It is this bank's by the [AgentRegister], and the directory has its debtor at another.
-    DEBTOR_MOVED(0, "", false),
-    /// The directory has its debtor at this bank, and by the [AgentRegister] another may have paid it.
-    ASK_FORMER_BANK(0, "", false),
-    /// This bank cannot make a claim to its debtor's agent.
+    /// The same, though the directory has its agent at this bank.
+    OTHER_PAYER(0, "", false),
+    /// The ledger's register gives no one bank for its agent on its date.
     AGENT_NOT_REGISTERED(0, "", false),
-    /// Its debtor's agent is new to this bank, and may have been at one of the [LateBanks].
-    BANK_NOT_UPGRADED(0, "", false),
+    /// An earlier release may have paid it at another bank, or under another id.
+    BEFORE_CUT_OVER(0, "", false),
+    /// It is flagged as a duplicate, and has neither a UETR nor a `TxId` by which to find the original.
+    POSSIBLE_DUPLICATE(0, "", false),
     /// A row of the directory may stand for its debtor, and must be qualified to tell.
     AMBIGUOUS_PAYER(0, "", false),
     /// Likewise for its creditor, or the agent that is to be paid.
@@ -61,7 +53,7 @@ public enum Obstacle {
         this.permanent = permanent;
     }
 
-    static Optional<Obstacle> labelled(String label) {
+    public static Optional<Obstacle> labelled(String label) {
         return Arrays.stream(values())
                 .filter(each -> each.label().equals(label))
                 .findFirst();
@@ -92,6 +84,19 @@ public enum Obstacle {
     /// the same transaction through.
     public boolean isPermanent() {
         return permanent;
+    }
+
+    /// Whether it says which bank pays.
+    boolean isAboutPayer() {
+        return this == FOREIGN_ACCOUNT
+                || this == OTHER_PAYER
+                || this == AGENT_NOT_REGISTERED
+                || this == UNKNOWN_PAYER_BANK;
+    }
+
+    /// Whether a cancel with this reason says nothing of the transaction that it seals.
+    boolean onlyHeldAPlace() {
+        return this == ID_REUSED || this == PAID_BY_ANOTHER_BANK;
     }
 
     /// The stable spelling in files and APIs.

@@ -48,7 +48,7 @@ public final class Pacs002 {
     private static void writeStatus(XmlOutput xml, Payment payment, Settlement settlement) {
         Answer answer = settlement.answer();
         References original = payment.transaction().references();
-        UUID id = payment.transaction().id();
+        UUID id = settlement.id();
         Verdict verdict = Verdict.of(answer);
         xml.open("TxInfAndSts").text("StsId", Ids.compact(id));
         xml.open("OrgnlGrpInf")
@@ -58,13 +58,14 @@ public final class Pacs002 {
         xml.text("OrgnlInstrId", original.instruction())
                 .text("OrgnlEndToEndId", original.endToEnd())
                 .text("OrgnlTxId", original.transaction())
-                .text("OrgnlUETR", Ids.uetr(id))
+                .text("OrgnlUETR", original.uetr().isEmpty() ? "" : Ids.uetr(id))
                 .text("TxSts", verdict.status());
         if (!verdict.detail().isEmpty()) {
             xml.open("StsRsnInf");
             if (!verdict.code().isEmpty()) xml.nested(REASON, verdict.code());
             xml.text("AddtlInf", verdict.detail());
             if (verdict.detail().equals(Settlement.CONTENT_NOT_COMPARED)) xml.text("AddtlInf", ONLY_STORED_FIELDS);
+            xml.text("AddtlInf", settlement.warning());
             xml.close();
         }
         xml.text("AcctSvcrRef", settlement.salt());

@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.protocol.operation.Operation;
@@ -9,17 +10,30 @@ import org.jspecify.annotations.Nullable;
 /// whose reason is the [Obstacle] if it was a rejection. A conflict means that the id is certified to be another's.
 /// Both are final, and no other answer is.
 ///
+/// @param id under which it was settled, or would be
 /// @param salt opens the [Seal] of a transaction that is on the ledger; otherwise empty
 /// @param stored the ledger's transfer, if an earlier directory gave it other accounts than those that were sent
-public record Settlement(Answer answer, String salt, Operation.@Nullable Transfer stored) {
+/// @param appliedAt if it is not shown to be paid and yet its id has applied, the height and index; otherwise empty
+public record Settlement(UUID id, Answer answer, String salt, Operation.@Nullable Transfer stored, String appliedAt) {
     /// The reason of a transfer that release 1.0.0 paid, which can be compared by accounts and amount only.
     public static final String CONTENT_NOT_COMPARED = "content_not_compared";
 
-    public Settlement(Answer answer, String salt) {
-        this(answer, salt, null);
+    public Settlement(UUID id, Answer answer, String salt) {
+        this(id, answer, salt, null, "");
     }
 
-    public static Settlement uncertified(Status status, String reason) {
-        return new Settlement(Answer.uncertified(status, reason), "");
+    public static Settlement uncertified(UUID id, Status status, String reason) {
+        return new Settlement(id, Answer.uncertified(status, reason), "");
+    }
+
+    Settlement thoughApplied(Stored applied) {
+        Answer outcome = applied.outcome();
+        UUID shown = answer.status().isCertified() ? id : applied.id();
+        return new Settlement(shown, answer, salt, stored, Ids.position(outcome.height(), outcome.index()));
+    }
+
+    /// For a person who might pay it again. Empty unless [#appliedAt] is given.
+    public String warning() {
+        return appliedAt.isEmpty() ? "" : "this id has already applied at " + appliedAt + "; do not pay it again";
     }
 }

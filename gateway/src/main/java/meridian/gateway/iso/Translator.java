@@ -1,58 +1,95 @@
 package meridian.gateway.iso;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import meridian.gateway.iso.Instruction.Twins;
 import meridian.gateway.iso.Message.Transaction;
+import meridian.protocol.agent.AgentRegister;
 import org.jspecify.annotations.Nullable;
 
-/// Puts transactions into one ledger's terms. Identifiers that contradict each other name nothing, since following
-/// either one would be a guess.
+/// Puts transactions into one ledger's terms.
 ///
+/// @param instantLimit see [Route#limit]
 /// @param nowMs decides whether a transaction is due
-public record Translator(Directory directory, String currency, int decimals, long nowMs) {
+public record Translator(Directory directory, Payers payers, Duration instantLimit, long nowMs) {
     /// One payment for each transaction, in order.
     public List<Payment> translate(List<Message> messages) {
+        Directory current = payers.hasSwitched()
+                ? directory.withRegister(payers.view().register(), AgentRegister.dayOf(nowMs))
+                : directory;
+        var router = new Router(current, payers.genesis().currency());
         var payments = new ArrayList<Payment>();
         for (Message message : messages) {
-            for (Transaction transaction : message.transactions()) payments.add(translate(message, transaction));
+            Predicate<Identity> sharesId =
+                    sharing(message, identity -> identity.id(payers.genesis().roster()));
+            Predicate<Identity> sharesTidyId = payers.isUpgraded() ? sharing(message, Identity::tidyId) : _ -> false;
+            for (Transaction transaction : message.transactions()) {
+                Identity identity = transaction.identity();
+                var twins = new Twins(sharesId.test(identity), sharesTidyId.test(identity));
+                payments.add(translate(message, transaction, twins.equals(Twins.NONE) ? Twins.NONE : twins, router));
+            }
         }
         return payments;
     }
 
-    private Payment translate(Message message, Transaction transaction) {
-        var router = new Router(directory, currency);
+    /// Whether another transaction of the message has the same derived id.
+    private static Predicate<Identity> sharing(Message message, Function<Identity, UUID> id) {
+        if (message.transactions().size() == 1) return _ -> false;
+        Map<UUID, Long> counts = message.transactions().stream()
+                .map(Transaction::identity)
+                .filter(identity -> !identity.hasUetr())
+                .collect(groupingBy(id, counting()));
+        return identity -> !identity.hasUetr() && counts.getOrDefault(id.apply(identity), 0L) > 1;
+    }
+
+    private Payment translate(Message message, Transaction transaction, Twins twins, Router router) {
         Route route = transaction.route();
-        int payerBank = router.bankOf(route.debtor().agent());
-        Router.Routed routed = router.route(route, payerBank);
-        Period period = route.limit(transaction.period(), Route.INSTANT_LIMIT);
-        long amount = transaction.currency().equals(currency) ? minorUnits(transaction.amount()) : 0;
+        int listedBank =
+                listedBankOf(route, new Router(directory, payers.genesis().currency()));
+        int payerBank = payers.hasSwitched() ? payers.bankOf(transaction.identity()) : listedBank;
+        Router.Routed routed = router.route(route, payerBank >= 0 ? payerBank : listedBank);
+        Period period = route.limit(transaction.period(), instantLimit);
+        long amount = isInCurrency(transaction) ? minorUnits(transaction.amount()) : 0;
         Obstacle obstacle = obstacleInFields(transaction, period, amount);
         if (obstacle == null) {
-            if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
-            else if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
+            if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
             else if (routed.obstacle() != null) obstacle = routed.obstacle();
             else if (period.fromMs() > nowMs) obstacle = Obstacle.NOT_YET_DUE;
         }
-        Variants variants = routed.isListed() ? transaction.variants().listed() : transaction.variants();
-        boolean isMistakable = !transaction.references().uetr().isEmpty() && Ids.mayBeDerived(transaction.id());
         var instruction = new Instruction(
-                transaction.id(),
+                transaction.identity(),
+                twins,
                 transaction.content(),
-                isMistakable ? variants.withUetr() : variants,
+                transaction.formerContent(),
+                routed.isListed() ? transaction.variants().listed() : transaction.variants(),
                 routed.from(),
                 routed.to(),
                 amount,
                 period.untilMs(),
-                obstacle,
-                transaction.firstTwin(),
-                transaction.identifiers(),
-                Agent.of(transaction.debtor()));
-        return new Payment(message, transaction, payerBank, instruction);
+                obstacle);
+        return new Payment(message, transaction, payerBank, listedBank, instruction);
+    }
+
+    /// Earlier releases passed over `InstgAgt`, and a BIC that is not listed.
+    private static int listedBankOf(Route route, Router router) {
+        int bank = router.bankOf(route.payerAgent());
+        Agent debtor = route.debtor().agent();
+        if (bank < 0) bank = router.bankOf(debtor);
+        if (bank >= 0 || router.bankOf(new Agent(debtor.bic(), "", "")) >= 0) return bank;
+        return router.bankOf(new Agent("", debtor.system(), debtor.memberId(), debtor.otherScheme(), debtor.otherId()));
     }
 
     private @Nullable Obstacle obstacleInFields(Transaction transaction, Period period, long amount) {
-        if (!transaction.currency().equals(currency)) return Obstacle.WRONG_CURRENCY;
+        if (!isInCurrency(transaction)) return Obstacle.WRONG_CURRENCY;
         if (transaction.amount().signum() == 0) return Obstacle.ZERO_AMOUNT;
         if (amount == 0) return Obstacle.INVALID_AMOUNT;
         if (transaction.debtor().account().isEmpty()) return Obstacle.NO_PAYER_ACCOUNT;
@@ -61,10 +98,14 @@ public record Translator(Directory directory, String currency, int decimals, lon
         return nowMs < period.unclearFromMs() ? null : Obstacle.UNCLEAR_SETTLEMENT_TIME;
     }
 
+    private boolean isInCurrency(Transaction transaction) {
+        return transaction.currency().equals(payers.genesis().currency());
+    }
+
     /// In XML the point is always the decimal point, so further zeros are no ambiguity. Nothing is rounded.
     private long minorUnits(BigDecimal amount) {
         try {
-            return amount.movePointRight(decimals).longValueExact();
+            return amount.movePointRight(payers.genesis().decimals()).longValueExact();
         } catch (ArithmeticException _) {
             return 0;
         }

@@ -10,14 +10,8 @@ import meridian.protocol.operation.Reference;
 /// @param contents its content with the element names of other [Versions], where that differs
 /// @param version 0, or its schema's if it has an element whose content in another version cannot be worked out
 /// @param isListed whether a row of the directory gave one of its accounts, so that it may have had others
-/// @param hasUetr whether an id that looks derived is a UETR, so that it has had no other
-public record Variants(List<Hash> contents, int version, boolean isListed, boolean hasUetr) {
-    public static final Variants NONE = new Variants(List.of(), 0, false, false);
-
-    /// The content as it was written, and then the others.
-    public List<Hash> after(Hash written) {
-        return Stream.concat(Stream.of(written), contents.stream()).toList();
-    }
+public record Variants(List<Hash> contents, int version, boolean isListed) {
+    public static final Variants NONE = new Variants(List.of(), 0, false);
 
     /// Whether a seal that binds none of these contents may still be of this transaction, in another shape.
     public boolean mayBeOfAnotherVersionThan(Reference stored) {
@@ -27,10 +21,15 @@ public record Variants(List<Hash> contents, int version, boolean isListed, boole
     }
 
     Variants listed() {
-        return new Variants(contents, version, true, hasUetr);
+        return new Variants(contents, version, true);
     }
 
-    Variants withUetr() {
-        return new Variants(contents, version, isListed, true);
+    /// With those of another content of the same transaction.
+    Variants and(Variants more) {
+        if (more.equals(NONE) || more.equals(this)) return this;
+        List<Hash> all = Stream.concat(contents.stream(), more.contents.stream())
+                .distinct()
+                .toList();
+        return new Variants(all, version, isListed);
     }
 }

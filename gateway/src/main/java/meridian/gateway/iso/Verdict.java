@@ -39,6 +39,7 @@ record Verdict(String status, String code, String detail) {
             case "unknown_payee" -> "AC03";
             case "payer_closed", "payee_closed" -> "AC04";
             case "payer_frozen", "payee_frozen" -> "AC06";
+            case "payee_bank_suspended" -> "AG11";
             case "invalid_amount" -> "AM12";
             case "deadline_passed" -> "TM01";
             default -> SEE_DETAIL;

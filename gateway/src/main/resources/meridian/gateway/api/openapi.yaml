@@ -351,7 +351,7 @@ paths:
               items: { $ref: "#/components/schemas/Pacs008Transaction" }
       responses:
         "200":
-          description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`.
+          description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`. One that is not shown to be paid, though its id has applied, has `applied_at`.
           content:
             application/json:
               schema:
@@ -372,17 +372,35 @@ paths:
             application/json:
               schema: { type: object, properties: { identifiers: { type: integer }, changes: { type: integer } } }
         default: { $ref: "#/components/responses/Error" }
-  /v1/waivers/{id}:
-    post:
-      operationId: waive
-      summary: Stop waiting for a bank's marks of debtors' agents, or disregard a false one, for good
-      description: The gateway's log gives the id. If that bank did pay for the agent, its messages can be paid again.
+  /v1/agents:
+    get:
+      operationId: getAgents
+      summary: The ledger's register of agents, which says which bank pays a pacs.008 transaction
       parameters:
-        - { name: id, in: path, required: true, schema: { type: string, format: uuid } }
+        - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The waiver is certified.
-          content: { application/json: { schema: { type: object, properties: { waived: { type: string } } } } }
+          description: As a quorum confirms it now.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  time_ms: { type: integer, format: int64, description: The ledger time at which it held. }
+                  cut_over:
+                    type: [object, "null"]
+                    description: The first block under version 3 of the rules. Null before it, and of height 0 on a ledger that began on them.
+                    properties: { height: { type: integer, format: int64 }, time_ms: { type: integer, format: int64 } }
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        type: { type: string, enum: [bic, member] }
+                        system: { type: string }
+                        identifier: { type: string }
+                        first_day: { type: [string, "null"], description: A date. Null if it holds from the earliest. }
+                        bank: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
   /v1/keys/reload:
     post:
@@ -754,37 +772,44 @@ components:
         problem: { type: [string, "null"], description: Why the last attempt failed. }
     Pacs008Transaction:
       type: object
-      required: [id, content]
+      required: [content, date, created]
       additionalProperties: false
       properties:
-        id: { type: string, format: uuid }
+        id: { type: string, format: uuid, description: Its UETR. Give this or identifiers. }
+        identifiers:
+          type: string
+          description: With no UETR, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two. The outcome has the id that follows from them.
+        place: { type: integer, minimum: 1, description: Among its message's transactions that have these very identifiers. }
+        twin: { type: boolean, description: Whether another transaction of its message has the same derived id. }
+        former_twin: { type: boolean, description: "Whether another has the same four identifiers, surplus spaces aside." }
+        date: { type: string, description: "Its IntrBkSttlmDt, or empty." }
+        created: { type: string, description: "Its message's CreDtTm, or empty." }
+        duplicate: { type: boolean, description: Whether its business header flags it as a duplicate. }
         content: { type: string, pattern: "^[0-9a-f]{64}$", description: The hash of the transaction's content. }
+        former_content: { type: string, pattern: "^[0-9a-f]{64}$", description: "The same as release 3.0.0 had it, if that differs." }
         from: { type: string }
         to: { type: string }
         amount: { type: string }
         deadline_ms: { type: integer, format: int64 }
         obstacle:
           type: string
-          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has paid the transaction. With sent_apart it is not settled, and only shows that a twin which release 1.0.0 may have paid is still in its place. Add the other twins in this way if you send only part of a message, or the part may be rejected. If they do not all fit, begin with those of the same amounts and give the last more_sent_apart. What is then in doubt stays pending.
-        first_twin:
-          type: string
-          format: uuid
-          description: If its message has others with no UETR and the same identifiers, the id of the first. Send that one earlier in the same request, with the obstacle paid_by_another_bank if it is not this bank's.
-        identifiers:
-          type: string
-          description: If its id is the first that is derived from them, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two. Without them, it and its twins are invalid, with the reason identifiers_missing, if release 1.0.0 may have paid them under another id.
+          description: Why it cannot be paid, such as wrong_currency. Without one, from, to and amount are needed. With foreign_account it only asks whether this bank has paid the transaction.
         other_contents:
           type: string
-          pattern: "^([0-9a-f]{64}){1,4}$"
+          pattern: "^([0-9a-f]{64}){1,12}$"
           description: Its content with the element names of other versions of the schema, one after another.
         version: { type: integer, minimum: 1, maximum: 255, description: "Its schema's version, if it has an element that another version has reshaped." }
         listed: { type: boolean, description: Whether a row of the directory gave one of its accounts. }
-        uetr: { type: boolean, description: Whether its id is a UETR. Needed only for a UUID of version 8. }
-        agent_bic:
-          type: string
-          description: The BIC in its DbtrAgt. Give all that DbtrAgt has of these three, so that no second bank pays it. With none of them, the caller answers for that.
+        agent_bic: { type: string, description: "The BIC in its DbtrAgt. Give all that DbtrAgt has, and at least one field, which may be empty." }
+        agent_system: { type: string, description: The ClrSysId in its DbtrAgt. }
         agent_member_id: { type: string, description: The ClrSysMmbId/MmbId in its DbtrAgt. }
+        agent_other_scheme: { type: string, description: The Othr/SchmeNm in its DbtrAgt. }
         agent_other_id: { type: string, description: The Othr/Id in its DbtrAgt. }
+        instructing_bic: { type: string, description: "These five give its InstgAgt likewise, if it has one." }
+        instructing_system: { type: string }
+        instructing_member_id: { type: string }
+        instructing_other_scheme: { type: string }
+        instructing_other_id: { type: string }
     Error:
       type: object
       additionalProperties: true

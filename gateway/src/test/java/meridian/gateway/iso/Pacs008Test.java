@@ -65,7 +65,7 @@ class Pacs008Test {
                 Map.entry("instr_id", read.references().instruction()),
                 Map.entry("end_to_end_id", read.references().endToEnd()),
                 Map.entry("tx_id", read.references().transaction()),
-                Map.entry("uetr", Ids.uetr(read.id())),
+                Map.entry("uetr", Ids.uetr(read.identity().formerId())),
                 Map.entry("currency", read.currency()),
                 Map.entry("amount", read.amount().toPlainString()),
                 Map.entry("minor_units", read.amount().movePointRight(decimals).toPlainString()),
@@ -93,7 +93,12 @@ class Pacs008Test {
         assertEquals(id, ids(ONE.replace("10.00", "11.00").replace(".001.08", ".001.02")));
         assertEquals(
                 id.getFirst(),
-                read(ONE.getBytes(UTF_16)).getFirst().transactions().getFirst().id());
+                read(ONE.getBytes(UTF_16))
+                        .getFirst()
+                        .transactions()
+                        .getFirst()
+                        .identity()
+                        .formerId());
         assertEquals(
                 id.getFirst(),
                 ids(message("M1", transaction("E0", "1"), transaction("E1", "10.00")))
@@ -246,7 +251,7 @@ class Pacs008Test {
     private static List<UUID> ids(String document) {
         return read(document.getBytes(UTF_8)).stream()
                 .flatMap(message -> message.transactions().stream())
-                .map(Transaction::id)
+                .map(transaction -> transaction.identity().formerId())
                 .toList();
     }
 

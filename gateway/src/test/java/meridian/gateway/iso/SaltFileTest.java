@@ -50,20 +50,34 @@ class SaltFileTest {
     @Test
     void aGatewayThatLacksTheSecretSaysSoAndRejectsNothing(@TempDir Path old, @TempDir Path fresh) throws IOException {
         var from = new AccountId(0, 1);
-        var sent = new Instruction(UUID.randomUUID(), CONTENT, from, from, 5, Operation.NO_DEADLINE, null, null, "");
+        UUID id = UUID.randomUUID();
+        var agent = new Agent("", "B01", "");
+        var identity = new Identity(id, "", 0, agent, agent, "", "", false);
+        var sent = new Instruction(
+                identity,
+                Instruction.Twins.NONE,
+                CONTENT,
+                CONTENT,
+                Variants.NONE,
+                from,
+                from,
+                5,
+                Operation.NO_DEADLINE,
+                null);
         Seal seal = SaltFile.open("B01", newKeyIn(old)).seal(CONTENT);
-        var stored = new Operation.Transfer(sent.id(), from, from, 5, Operation.NO_DEADLINE, seal.reference(), false);
         var applied = Answer.certified(Outcome.APPLIED, 7, 0, true, Basis.COMMIT);
+        var stored = new Stored(
+                new Operation.Transfer(id, from, from, 5, Operation.NO_DEADLINE, seal.reference(), false),
+                applied,
+                0,
+                false);
         Path key = newKeyIn(fresh);
         assertEquals(
                 "pending (salt_key_missing)",
-                Likeness.judge(sent, stored, applied, SaltFile.open("B01", key))
-                        .answer()
-                        .describe());
+                Likeness.judge(sent, stored, SaltFile.open("B01", key)).answer().describe());
 
         Files.write(fresh.resolve("B01.salt"), Files.readAllBytes(old.resolve("B01.salt")), StandardOpenOption.APPEND);
-        assertEquals(
-                new Settlement(applied, seal.salt()), Likeness.judge(sent, stored, applied, SaltFile.open("B01", key)));
+        assertEquals(new Settlement(id, applied, seal.salt()), Likeness.judge(sent, stored, SaltFile.open("B01", key)));
     }
 
     private static Path newKeyIn(Path folder) throws IOException {

@@ -9,64 +9,63 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.client.Await;
+import meridian.gateway.iso.Decider;
+import meridian.gateway.iso.Decider.Past;
+import meridian.gateway.iso.Decider.Rejecting;
+import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
-import meridian.gateway.iso.Inheritance;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
-import meridian.gateway.iso.UnsealedTransfers;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.AgentView;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 
 /// What a gateway process does with a pacs.008, on a simulated gateway.
 record MessageDesk(World world, int bank) {
     private static final SaltKeys KEYS = new SaltKeys(List.of(Hash.ZERO));
 
+    /// Not the greatest, at which every transaction's times count as unclear.
+    private static final long AFTER_EVERY_DATE = Long.MAX_VALUE / 2;
+
     /// What the directory says of payees at the moment.
     enum Listing {
         AS_WRITTEN,
         MOVED,
-        MISSING
+        MISSING,
+        /// And it takes every debtor for its own: see [TravellingMessages].
+        OWN
     }
 
     /// Gives `then` the pacs.002, unless the gateway dies first.
     void post(SimGateway gateway, String pacs008, Listing listing, Duration timeout, Consumer<String> then) {
         if (!gateway.isUp()) return;
-        Genesis genesis = world.founding().genesis;
         Document document = Pacs008.read(new ByteArrayInputStream(pacs008.getBytes(UTF_8)), Integer.MAX_VALUE);
+        Payers payers = Settler.payersAt(gateway.core());
         List<Payment> payments = new Translator(
-                        Directory.of(genesis.roster()), genesis.currency(), genesis.decimals(), Long.MAX_VALUE)
-                .translate(document.messages()).stream()
-                        .map(read -> new Payment(
-                                read.message(), read.transaction(), bank, listed(read.instruction(), listing)))
-                        .toList();
-        List<Instruction> instructions =
-                payments.stream().map(Payment::instruction).toList();
-        for (Instruction instruction : instructions) {
-            var _ = world.checker()
-                    .banks()
-                    .submitted(
-                            bank,
-                            gateway.name() + " by message",
-                            instruction.operation(KEYS.seal(instruction.content())),
-                            Await.DEFAULT);
-        }
+                        Directory.of(payers.roster()), payers, Route.INSTANT_LIMIT, AFTER_EVERY_DATE)
+                .translate(document.messages());
+        List<Instruction> instructions = payments.stream()
+                .map(payment -> listing == Listing.OWN
+                        ? asOwn(payment.instruction())
+                        : listed(payment.instructionAt(bank), listing))
+                .toList();
+        instructions.forEach(instruction -> announce(instruction, payers, gateway));
         gateway.process().run(() -> {
-            var _ = new Settler(
-                            gateway.core(),
-                            KEYS,
-                            Inheritance.NONE,
-                            UnsealedTransfers.NONE,
-                            world.scheduler()::nowNanos,
-                            Runnable::run)
-                    .settle(instructions, Settler.Rejecting.ALL, null, Await.DEFAULT, timeout)
+            var _ = new Settler(gateway.core(), KEYS, 0, null, world.scheduler()::nowNanos, Runnable::run)
+                    .settle(instructions, Rejecting.ALL, null, Await.DEFAULT, timeout)
                     // A step of its own, since a future would swallow a failed check.
                     .whenComplete((settlements, failure) -> world.scheduler().after(Duration.ZERO, () -> {
                         if (failure != null) throw new AssertionError(gateway + " failed a message", failure);
@@ -78,19 +77,43 @@ record MessageDesk(World world, int bank) {
         });
     }
 
+    /// Tells the checker what may be submitted, whatever the gateway learns of the switch and the register.
+    private void announce(Instruction instruction, Payers known, SimGateway gateway) {
+        String bic = instruction.identity().debtorAgent().bic();
+        AgentRegister register = AgentRegister.founding(known.roster())
+                .with(
+                        bic.isEmpty()
+                                ? List.of()
+                                : List.of(new AgentEntry(
+                                        AgentKey.bic(bic),
+                                        AgentEntry.EARLIEST,
+                                        known.roster().nameOfBank(bank))));
+        for (CutOver cutOver : new CutOver[] {null, CutOver.NONE}) {
+            var view = new AgentView(register, cutOver, AFTER_EVERY_DATE);
+            var decider =
+                    new Decider(new Payers(known.genesis(), known.roster(), view), bank, Rejecting.ALL, Past.ASSUMED);
+            if (decider.decide(instruction) instanceof Decision.Write write) {
+                var _ = world.checker()
+                        .banks()
+                        .submitted(
+                                bank,
+                                gateway.name() + " by message",
+                                write.operation(KEYS.seal(write.content())),
+                                Await.DEFAULT);
+            }
+        }
+    }
+
+    private Instruction asOwn(Instruction read) {
+        Obstacle flaw = read.obstacle() != null && read.obstacle().isPermanent() ? read.obstacle() : null;
+        return read.with(
+                new AccountId(bank, TravellingMessages.PAYER), new AccountId(0, TravellingMessages.PAYEE), flaw);
+    }
+
     private static Instruction listed(Instruction read, Listing listing) {
         if (read.obstacle() != null || listing == Listing.AS_WRITTEN) return read;
         AccountId written = requireNonNull(read.to());
-        boolean isMoved = listing == Listing.MOVED;
-        return new Instruction(
-                read.id(),
-                read.content(),
-                read.from(),
-                isMoved ? new AccountId(written.bank(), written.number() + 1) : null,
-                read.amount(),
-                read.deadlineMs(),
-                isMoved ? null : Obstacle.UNKNOWN_PAYEE_ACCOUNT,
-                read.firstTwin(),
-                read.identifiers());
+        if (listing == Listing.MISSING) return read.with(read.from(), null, Obstacle.UNKNOWN_PAYEE_ACCOUNT);
+        return read.with(read.from(), new AccountId(written.bank(), written.number() + 1), null);
     }
 }

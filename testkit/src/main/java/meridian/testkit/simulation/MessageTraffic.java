@@ -84,7 +84,9 @@ public final class MessageTraffic {
         post(
                 dice.chance(0.6) ? bank.gateway() : dice.pick(bank.gateways()),
                 List.copyOf(transactions),
-                dice.chance(0.8) ? Listing.AS_WRITTEN : dice.pick(List.of(Listing.values())),
+                dice.chance(0.8)
+                        ? Listing.AS_WRITTEN
+                        : dice.pick(List.of(Listing.AS_WRITTEN, Listing.MOVED, Listing.MISSING)),
                 dice.chance(0.7) ? LONG_WAIT : dice.millis(1, 50));
         world.scheduler().after(dice.millis(1, 300), this::sendNext);
     }
@@ -130,7 +132,7 @@ public final class MessageTraffic {
                         transaction.id(),
                         change == Change.CURRENCY ? "XXX" : genesis.currency(),
                         Amount.format(transaction.amount(), genesis.decimals()),
-                        change == Change.DATE ? "2027-02-06" : "2027-01-06",
+                        change == Change.DATE ? "2020-02-06" : "2020-01-06",
                         change == Change.DEBTOR ? "Payer Two" : "Payer One",
                         account(0),
                         agent,

@@ -5,11 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.gateway.iso.Decider.Rejecting;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
@@ -18,7 +19,6 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SpareAnswersTest {
@@ -31,12 +31,12 @@ class SpareAnswersTest {
     @Test
     void aTransactionThatASpareSaysItsBankLacksNeverPaysThere() {
         consortium.runFor(ofSeconds(2));
-        Instruction sent = transaction(bank.newId(), null);
+        Instruction sent = transaction(bank.newId());
         var slow = consortium.network().hold(each -> each.carries(ClientMessage.Submit.class));
-        var payment = bank.submit(sent.operation(keys.seal(sent.content())));
+        var payment = bank.submit(transferOf(sent));
         consortium.runFor(ofSeconds(1));
 
-        Answer said = atTheSpare(List.of(sent.asQuestion(Obstacle.ASK_FORMER_BANK)), ofSeconds(2))
+        Answer said = atTheSpare(List.of(sent.with(null, null, Obstacle.FOREIGN_ACCOUNT)), ofSeconds(2))
                 .getFirst();
         slow.end();
 
@@ -45,43 +45,47 @@ class SpareAnswersTest {
     }
 
     @Test
-    void aResendOfManyTwinsGetsEveryOutcomeByItsTimeout() {
+    void aResendOfManyTransactionsGetsEveryOutcomeByItsTimeout() {
         consortium.runFor(ofSeconds(2));
-        var twins = new ArrayList<Instruction>();
-        for (int set = 0; set < 1000; set++) {
-            UUID first = bank.newId();
-            twins.addAll(List.of(transaction(first, first), transaction(bank.newId(), first)));
-        }
-        for (Instruction each : twins) bank.submit(each.operation(keys.seal(each.content())));
+        List<Instruction> all =
+                Stream.generate(bank::newId).limit(2000).map(this::transaction).toList();
+        for (Instruction each : all) bank.submit(transferOf(each));
         consortium.runFor(ofSeconds(2));
 
         Duration timeout = Duration.ofMillis(100);
         Duration start = consortium.now();
-        List<Answer> said = atTheSpare(twins, timeout);
+        List<Answer> said = atTheSpare(all, timeout);
 
         Duration took = consortium.now().minus(start);
         assertEquals(
-                twins.size(),
+                all.size(),
                 said.stream().filter(each -> each.status().isCertified()).count());
         assertTrue(took.compareTo(timeout) <= 0, () -> "in simulated time it took " + took);
     }
 
-    private static Instruction transaction(UUID id, @Nullable UUID firstTwin) {
+    private Instruction transaction(UUID id) {
+        var agent = new Agent("", bank.toString(), "");
         return new Instruction(
-                id, Hash.ZERO, new AccountId(0, 1), new AccountId(0, 2), 1, Operation.NO_DEADLINE, null, firstTwin, "");
+                new Identity(id, "", 0, agent, agent, "", "", false),
+                Instruction.Twins.NONE,
+                Hash.ZERO,
+                Hash.ZERO,
+                Variants.NONE,
+                new AccountId(0, 1),
+                new AccountId(0, 2),
+                1,
+                Operation.NO_DEADLINE,
+                null);
+    }
+
+    private Operation transferOf(Instruction sent) {
+        return new Decision.Pay(sent.identity().formerId(), sent.content(), sent).operation(keys.seal(sent.content()));
     }
 
     private List<Answer> atTheSpare(List<Instruction> sent, Duration timeout) {
-        var settler = new Settler(
-                spare.core(),
-                keys,
-                Inheritance.NONE,
-                UnsealedTransfers.NONE,
-                () -> consortium.now().toNanos(),
-                Runnable::run);
-        return bank
-                .awaitRead(_ -> settler.settle(sent, Settler.Rejecting.PERMANENT, null, Await.COMMIT, timeout))
-                .stream()
+        var settler =
+                new Settler(spare.core(), keys, 0, null, () -> consortium.now().toNanos(), Runnable::run);
+        return bank.awaitRead(_ -> settler.settle(sent, Rejecting.PERMANENT, null, Await.COMMIT, timeout)).stream()
                 .map(Settlement::answer)
                 .toList();
     }

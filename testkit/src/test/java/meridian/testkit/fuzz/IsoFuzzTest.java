@@ -23,7 +23,9 @@ import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
@@ -79,7 +81,11 @@ class IsoFuzzTest {
 
     @Test
     void everyDocumentThatIsTakenHasExactAmountsAndAWellFormedReport() throws Exception {
-        var translator = new Translator(directoryOf(DIRECTORY.getBytes(UTF_8)), "EUR", 2, Long.MAX_VALUE);
+        var translator = new Translator(
+                directoryOf(DIRECTORY.getBytes(UTF_8)),
+                Payers.of(CONSORTIUM.genesis()),
+                Route.INSTANT_LIMIT,
+                Long.MAX_VALUE / 2);
         var reports = DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder();
 
         Fuzzer.run(documents(), IsoFuzzTest::changed, Invalid.class, input -> {
@@ -91,7 +97,8 @@ class IsoFuzzTest {
                     report,
                     document.unhandled(),
                     payments,
-                    Collections.nCopies(payments.size(), Settlement.uncertified(Status.PENDING, "not_sent")));
+                    Collections.nCopies(
+                            payments.size(), Settlement.uncertified(UUID.randomUUID(), Status.PENDING, "not_sent")));
             var statuses = reports.parse(new ByteArrayInputStream(report.toByteArray()))
                     .getElementsByTagName("TxSts");
             assertEquals(payments.size(), statuses.getLength());
@@ -113,7 +120,10 @@ class IsoFuzzTest {
         Instruction read = payment.instruction();
         if (read.obstacle() != null) return;
         var transfer = new Operation.Transfer(
-                read.id(), requireNonNull(read.from()), requireNonNull(read.to()), read.amount());
+                read.identity().id(CONSORTIUM.genesis().roster()),
+                requireNonNull(read.from()),
+                requireNonNull(read.to()),
+                read.amount());
         assertEquals(
                 0,
                 BigDecimal.valueOf(transfer.amount(), 2)

@@ -1,6 +1,5 @@
 package meridian.testkit.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
@@ -12,13 +11,10 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.ByteArrayInputStream;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.UUID;
-import meridian.gateway.iso.Message;
-import meridian.gateway.iso.Pacs008;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,46 +113,6 @@ class IsoApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void aDebtorThatMovesToAnotherBankKeepsItsStatusAtTheFirst() throws Exception {
-        String paid = transaction(randomUUID(), "B01-15", "B02-15", "1").replace(member("B01"), member("SAVINGS"));
-        String unpaid = transaction(randomUUID(), "B01-15", "B02-15", "2").replace(member("B01"), member("SAVINGS"));
-        assertEquals(200, reload("member,SAVINGS,B01\n").status());
-        assertStatuses(pacs008("moved", paid), "ACSC");
-
-        assertEquals(200, reload("member,SAVINGS,B03\n").status());
-        assertStatuses(pacs008("moved", paid, unpaid), "ACSC", "PDNG");
-        assertStatuses(pacs008("moved", unpaid), "PDNG");
-        assertStatuses(pacs008("moved", named(paid, "Another")), "RJCT AM05");
-        assertEquals(200, reload("").status());
-        assertEquals("999.00", balance("B01-15"));
-    }
-
-    @Test
-    void theBankThatADebtorHasMovedToNeitherPaysNorRejectsItsEarlierMessages() throws Exception {
-        UUID cancelledHere = randomUUID();
-        String message = pacs008(
-                        "arrived",
-                        transaction(randomUUID(), "B03-16", "B02-16", "1"),
-                        transaction(cancelledHere, "B03-16", "B02-16", "2"))
-                .replace(member("B03"), member("THRIFT"))
-                .replace(account("B03-16"), account("payer"));
-        assertEquals(200, reload("member,THRIFT,B03\naccount,payer,B03-16\n").status());
-        ledger.awaitServing(GATEWAY);
-        assertEquals(
-                List.of("ACSC", "ACSC"),
-                statuses(ledger.asBank("B03", "/v1/pacs.008?timeout_ms=60000", message)
-                        .text()));
-        cancel("B01", cancelledHere);
-
-        assertEquals(200, reload("member,THRIFT,B01\naccount,payer,B01-16\n").status());
-        assertStatuses(message, "PDNG", "PDNG");
-        assertStatuses(message.replace("2027-01-05T", "2999-01-01T"), "PDNG", "PDNG");
-        assertEquals(200, reload("").status());
-        assertStatuses(message, "PDNG", "PDNG");
-        assertEquals("1000.00", balance("B01-16"));
-    }
-
-    @Test
     void noBankRejectsATransactionWhoseDebtorMayBeAnothers() throws Exception {
         String unlisted = transaction(randomUUID(), "B03-17", "B02-17", "1").replace(member("B03"), member("UNLISTED"));
         assertStatuses(pacs008("unlisted", unlisted), "PDNG");
@@ -172,7 +128,7 @@ class IsoApiTest extends MessagesOverHttp {
 
         String january = pacs008("17", invoice.replaceAll("<UETR>.*</UETR>", ""));
         assertStatuses(january, "ACSC");
-        assertStatuses(january.replace("2027-01-05", "2027-02-05"), "RJCT AM05");
+        assertStatuses(january.replace("2027-01-05", "2026-12-05"), "RJCT AM05");
         assertStatuses(january.replace("T09:00", "T09:05"), "ACSC");
         assertEquals("980.00", balance("B01-6"));
     }
@@ -212,27 +168,6 @@ class IsoApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void anotherMessageUnderTheSameIdentifiersCannotMoveATransactionToAnUnusedId() throws Exception {
-        String rent = transaction(randomUUID(), "B01-12", "B02-12", "1").replaceAll("<UETR>.*</UETR>", "");
-        String wages = named(rent, "Wages");
-        String fees = named(rent, "Fees");
-        String flawed = rent.replace("EUR", "USD");
-        assertStatuses(pacs008("alone", rent), "ACSC");
-        assertStatuses(pacs008("alone", wages, rent), "RJCT AM05", "RJCT AM05");
-        assertStatuses(pacs008("alone", flawed, fees, rent), "RJCT AM05", "RJCT AM05", "RJCT AM05");
-        for (int resend = 0; resend < 2; resend++) {
-            assertStatuses(pacs008("pair", rent, wages), "ACSC", "ACSC");
-            assertStatuses(pacs008("pair", rent, fees, wages), "RJCT AM05", "RJCT AM05", "RJCT AM05");
-            assertStatuses(pacs008("flawed", flawed, rent), "RJCT AM03", "ACSC");
-            assertStatuses(pacs008("flawed", flawed, flawed, rent), "RJCT AM05", "RJCT AM05", "RJCT AM05");
-            assertStatuses(pacs008("flawed", rent), "RJCT AM05");
-            assertStatuses(pacs008("rejected", flawed), "RJCT AM03");
-            assertStatuses(pacs008("rejected", wages, rent), "RJCT AM05", "RJCT AM05");
-        }
-        assertEquals("996.00", balance("B01-12"));
-    }
-
-    @Test
     void anIdThatJsonPaidIsNeverSettledAndIsRejectedOnlyForOtherTerms() throws Exception {
         UUID id = randomUUID();
         String plain = "{\"id\":\"%s\",\"from\":\"B01-9\",\"to\":\"B02-9\",\"amount\":\"5.00\"}".formatted(id);
@@ -248,27 +183,6 @@ class IsoApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void behindAFirstTwinWithNoSealNothingNewIsPaid() throws Exception {
-        String rent = transaction(randomUUID(), "B01-13", "B02-13", "1").replaceAll("<UETR>.*</UETR>", "");
-        String wages = rent.replace(">1<", ">2<");
-        String paid = pacs008("unsealed", rent, wages);
-        ledger.awaitServing(GATEWAY);
-        var document = Pacs008.read(new ByteArrayInputStream(paid.getBytes(UTF_8)), 2);
-        for (Message.Transaction twin : document.messages().getFirst().transactions()) {
-            String plain = "{\"id\":\"%s\",\"from\":\"B01-13\",\"to\":\"B02-13\",\"amount\":\"%s.00\"}"
-                    .formatted(twin.id(), twin.amount());
-            assertEquals(
-                    "applied",
-                    ledger.asBank("B01", "/v1/transfers?timeout_ms=60000", plain)
-                            .field("status"));
-        }
-
-        assertStatuses(paid, "PDNG", "PDNG");
-        assertStatuses(pacs008("unsealed", rent, rent.replace(">1<", ">3<"), wages), "PDNG", "RJCT AM05", "PDNG");
-        assertEquals("997.00", balance("B01-13"));
-    }
-
-    @Test
     void aTransactionWhoseIdTheBankCancelledIsRejectedAsCancelled() throws Exception {
         UUID id = randomUUID();
         cancel("B01", id);
@@ -279,7 +193,8 @@ class IsoApiTest extends MessagesOverHttp {
     @Test
     void whatSubmitCannotMapKeepsItsIdAndIsRecognisedOnceItHasPaid() throws Exception {
         String fields = "[{\"id\":\"%s\",\"content\":\"%s\",\"from\":\"B01-11\",\"amount\":\"1.00\","
-                .formatted(randomUUID(), "ab".repeat(32));
+                        .formatted(randomUUID(), "ab".repeat(32))
+                + "\"agent_member_id\":\"B01\",\"date\":\"\",\"created\":\"\",";
         String unmapped = fields + "\"obstacle\":\"unknown_payee_account\"}]";
         String path = "/v1/pacs.008/transactions?timeout_ms=60000";
         ledger.awaitServing(GATEWAY);

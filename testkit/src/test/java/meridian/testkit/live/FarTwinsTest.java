@@ -1,9 +1,7 @@
 package meridian.testkit.live;
 
-import static java.util.UUID.randomUUID;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
-import static meridian.testkit.iso.IsoDocuments.statuses;
-import static meridian.testkit.iso.IsoDocuments.transaction;
+import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.live.UnsealedTransfersTest.twin;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -18,6 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// Release 1.0.0 has paid 7.00 from each of several accounts, by a twin far behind an unused first id.
 /// `scripts/make-twins-fixture` has their places and messages.
 class FarTwinsTest extends LiveMessages {
+    private static final String HELD = "PDNG before_cut_over";
+
     @Override
     LiveCluster open() throws Exception {
         return LiveCluster.reopen(unpack(Path.of("src/test/fixtures/1.0.0-twins.zip")));
@@ -25,17 +25,14 @@ class FarTwinsTest extends LiveMessages {
 
     @ParameterizedTest
     @CsvSource({"far, B01-1", "farther, B01-2", "last, B01-3"})
-    void oneIsNotPaidAgainUnderTheFirstIdThoughAStandingOrderIs(String messageId, String from) throws Exception {
-        assertEquals("RJCT AM05", submitAt(1, messageId, twin(from, "7")));
+    void oneIsNotPaidAgainUnderTheFirstId(String messageId, String from) throws Exception {
+        assertEquals(HELD, submitAt(1, messageId, twin(from, "7")));
         assertEquals("99993.00", cluster.balance(from), "paid again");
-
-        assertEquals("ACSC", submitAt(1, messageId + " next month", twin(from, "7")));
-        assertEquals("99986.00", cluster.balance(from));
     }
 
     @Test
     void norIsOneWhoseIdentifiersGrowWhenTheyAreNormalised() throws Exception {
-        assertEquals("RJCT AM05", submitAt(1, "&#xFDFA;".repeat(35), twin("B01-4", "7")));
+        assertEquals(HELD, submitAt(1, "&#xFDFA;".repeat(35), twin("B01-4", "7")));
         assertEquals("99993.00", cluster.balance("B01-4"));
     }
 
@@ -43,25 +40,20 @@ class FarTwinsTest extends LiveMessages {
     void norIsOneWhosePayeeHasMoved() throws Exception {
         list("account,payee,B02-9");
 
-        assertEquals("RJCT AM05", submitAt(1, "listed", twin("B01-6", "7").replace("B02-3", "payee")));
+        assertEquals(HELD, submitAt(1, "listed", twin("B01-6", "7").replace("B02-3", "payee")));
         assertEquals("99993.00", cluster.balance("B01-6"));
     }
 
     @Test
-    void norIsOneThatComesInALaterRequestThanTheFirstTwin() throws Exception {
-        assertEquals("RJCT AM05", submitAt(10_100, "two requests", twin("B01-7", "7")));
+    void norIsOneInAnotherPlace() throws Exception {
+        assertEquals(HELD, submitAt(3, "two requests", twin("B01-7", "7")));
         assertEquals("99993.00", cluster.balance("B01-7"));
     }
 
     @Test
-    void oneThatIsStillInItsPlaceReplaysAndItsEqualInAnotherRequestIsPaid() throws Exception {
-        var all = new ArrayList<>(Collections.nCopies(39, twin("B01-9", "0.01")));
-        all.add(twin("B01-5", "7"));
-        for (int i = 0; i < 10_100; i++) all.add(transaction(randomUUID(), "B01-9", "B02-3", "0.01"));
-        all.add(twin("B01-5", "7"));
-
-        assertEquals("ACSC", lastStatus("whole", all));
-        assertEquals("99986.00", cluster.balance("B01-5"));
+    void oneThatIsStillInItsPlaceReplays() throws Exception {
+        assertEquals("ACSC", submitAt(40, "whole", twin("B01-5", "7")));
+        assertEquals("99993.00", cluster.balance("B01-5"));
     }
 
     /// Returns the status of a twin that has others before it.
@@ -74,7 +66,8 @@ class FarTwinsTest extends LiveMessages {
     private String lastStatus(String messageId, List<String> transactions) throws Exception {
         String report = reportOn(pacs008(messageId, transactions.toArray(String[]::new)));
         String status = "<TxInfAndSts>";
-        return statuses(report.substring(0, report.indexOf(status)) + report.substring(report.lastIndexOf(status)))
+        return statusesWithReasons(
+                        report.substring(0, report.indexOf(status)) + report.substring(report.lastIndexOf(status)))
                 .getFirst();
     }
 }

@@ -168,13 +168,13 @@ class HeldIdsTest extends LiveMessages {
     }
 
     @Test
-    void norDoesADryRunTakeTheIdsOfItsTwins() throws Exception {
+    void aDryRunRejectsTwinsAsAGatewayDoes() throws Exception {
         String twin = transaction(randomUUID(), "B01-7", "B02-7", "1").replaceFirst("<UETR>.*</UETR>", "");
-        String messages = pacs008("twins", twin.replace("B02", "B99"), twin) + pacs008("twins", twin, twin);
+        String messages = pacs008("twins", twin, twin) + pacs008("alone", twin);
         Path file = Files.writeString(dir.resolve("twins.xml"), "<File>" + messages + "</File>");
 
-        assertEquals(List.of("invalid", "invalid", "valid", "valid"), rehearsalOf(file));
-        cluster.run("submit", file).failedWith("2 applied");
+        assertEquals(List.of("invalid", "invalid", "valid"), rehearsalOf(file));
+        cluster.run("submit", file).failedWith("1 applied, 2 invalid (identifiers_not_unique)");
     }
 
     private List<String> rehearsalOf(Path file) throws Exception {

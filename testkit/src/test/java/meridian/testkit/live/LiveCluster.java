@@ -99,6 +99,12 @@ public final class LiveCluster implements AutoCloseable {
         return send(request(bank, path).POST(BodyPublishers.ofString(body)));
     }
 
+    /// The same, for an answer that is no JSON.
+    String postForText(String bank, String path, String body) throws IOException, InterruptedException {
+        var request = request(bank, path).POST(BodyPublishers.ofString(body));
+        return http.send(request.build(), BodyHandlers.ofString()).body();
+    }
+
     /// Sends one operation, with the token that its kind needs.
     public Reply operate(String bank, JsonNode operation) throws IOException, InterruptedException {
         Scope scope = Scope.of(Json.oneOf(operation, "kind", Kind.values()));

@@ -3,19 +3,13 @@ package meridian.testkit.live;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.UUID.randomUUID;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
-import meridian.gateway.json.Vocabulary;
-import meridian.protocol.crypto.Hash;
-import meridian.protocol.crypto.Sha256;
 import meridian.testkit.TestPorts;
-import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,57 +51,18 @@ abstract class LiveMessages {
         Files.writeString(cluster.files().dir().resolve("directory.csv"), "type,identifier,target\n" + rows + "\n");
     }
 
-    /// Starts the gateway again with these rows, on folders of these banks that look like an earlier release's.
-    void upgrade(String rows, String... banks) throws Exception {
-        cluster.kill("gateway-1");
-        Path data = cluster.files().dir().resolve("gateway-1/data");
-        for (String bank : banks) Files.delete(data.resolve(bank).resolve(FolderLock.FORMAT));
-        list(rows);
-        cluster.run("start gateway-1").succeeded();
-    }
-
-    void enact(String change, String... moreApprovers) throws Exception {
+    void enact(String change) throws Exception {
         Path proposal = dir.resolve(randomUUID() + ".json");
         cluster.run("propose " + change + " --out", proposal).succeeded();
-        for (List<String> banks : List.of(List.of("B01", "B02", "B03"), List.of(moreApprovers))) {
-            for (String bank : banks)
-                cluster.run("approve --bank " + bank, proposal).succeeded();
-        }
+        for (String bank : List.of("B01", "B02", "B03"))
+            cluster.run("approve --bank " + bank, proposal).succeeded();
         cluster.run("enact", proposal).succeeded();
     }
 
-    void awaitMarksOf(String... banks) throws Exception {
-        for (String bank : banks)
-            LiveCluster.eventually(bank + " has marked", () -> timesLogged(bank + " has marked the agents") > 0);
-    }
-
-    long timesLogged(String words) throws IOException {
-        return Files.readAllLines(cluster.files().dir().resolve("gateway-1/log")).stream()
-                .filter(line -> line.contains(words))
-                .count();
-    }
-
-    /// Returns the port of its watcher.
-    int admit(String bank, String... moreApprovers) throws Exception {
+    void admit(String bank) throws Exception {
         int port = TestPorts.freeBase();
         runAt(bank, "genesis describe --bank %s --node watcher-%s=127.0.0.1:%d".formatted(bank, bank, port));
-        enact("admit " + dir.resolve(bank, bank + ".bank.json"), moreApprovers);
-        return port;
-    }
-
-    /// Starts the processes of a bank that has been admitted.
-    LiveCluster join(String bank, int watchersPort) throws Exception {
-        Path roster = dir.resolve(bank + "-roster.json");
-        cluster.run("roster export", roster).succeeded();
-        runAt(
-                bank,
-                "genesis join --genesis %s --opening-balances %s --roster %s --gateway-port %d"
-                        .formatted(
-                                cluster.files().genesisFile(),
-                                cluster.files().dir().resolve("opening.balances"),
-                                roster,
-                                watchersPort + 2));
-        return LiveCluster.reopen(dir.resolve(bank));
+        enact("admit " + dir.resolve(bank, bank + ".bank.json"));
     }
 
     private void runAt(String bank, String words) throws Exception {
@@ -115,55 +70,10 @@ abstract class LiveMessages {
                 .succeeded();
     }
 
-    String reportOn(String message) throws Exception {
-        return reportOn(cluster, message);
-    }
-
     /// Pays by `submit`, and returns the pacs.002 whatever the exit code.
-    String reportOn(LiveCluster at, String message) throws Exception {
+    String reportOn(String message) throws Exception {
         Path report = dir.resolve(randomUUID() + ".xml");
-        at.run("submit --timeout 60 --report", report, Files.writeString(dir.resolve("message.xml"), message));
+        cluster.run("submit --timeout 60 --report", report, Files.writeString(dir.resolve("message.xml"), message));
         return Files.readString(report);
-    }
-
-    /// Sends a transaction that is translated already. One with no agent claims nothing, like those of earlier
-    /// releases.
-    ///
-    /// @param agent its fields, each behind a comma
-    String send(String bank, UUID id, String to, String agent) throws Exception {
-        return send(cluster, bank, id, to, agent);
-    }
-
-    static String send(LiveCluster at, String bank, UUID id, String to, String agent) throws Exception {
-        String body = """
-                [{"id":"%s","content":"%s","from":"%s-1","to":"%s","amount":"1.00"%s}]
-                """.formatted(id, "ab".repeat(32), bank, to, agent);
-        return at.post(bank, "/v1/pacs.008/transactions?timeout_ms=50000", body)
-                .json()
-                .toString();
-    }
-
-    static String memberId(String id) {
-        return ",\"agent_member_id\":\"" + id + '"';
-    }
-
-    /// As `docs/formats/gateway.md` derives it, for an agent that has only a member id.
-    static UUID registerId(String meaning, String member, String step) {
-        Hash hash = Sha256.of(
-                "pacs.008-agent/1",
-                out -> out.text(meaning).text("").text(member).text("").text(step));
-        return Vocabulary.reserved(new UUID(hash.a(), (hash.b() & ~(1L << 62)) | Long.MIN_VALUE));
-    }
-
-    static UUID waiverOf(String lateBank) {
-        return registerId("recorded", "", "heard " + lateBank);
-    }
-
-    static String waitsFor(String lateBank) {
-        return "bank_not_upgraded: " + lateBank + "; waiver " + waiverOf(lateBank);
-    }
-
-    static void assertSays(String word, String answer) {
-        assertTrue(answer.contains('"' + word + '"'), answer);
     }
 }

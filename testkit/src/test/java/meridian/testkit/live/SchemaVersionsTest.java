@@ -23,21 +23,19 @@ class SchemaVersionsTest extends LiveMessages {
     private static final String PARTY = "<Dbtr><Id><OrgId><AnyBIC>TESTDEFF</AnyBIC></OrgId></Id></Dbtr>";
 
     @Test
-    void renamedElementsAreTheSameContentInTwinsAndCopiesToo() throws Exception {
-        String twin = transaction(randomUUID(), "B01-1", "B02-1", "1").replaceAll("<UETR>.*</UETR>", "");
-        String named = twin.replace("<Dbtr/>", "<ChrgsInf><Agt/></ChrgsInf><PrvsInstgAgt1/>" + PARTY);
-        String eighth = pacs008("renamed", twin, named, named);
+    void renamedElementsAreTheSameContentWithNoUetrToo() throws Exception {
+        String plain = transaction(randomUUID(), "B01-1", "B02-1", "1").replaceAll("<UETR>.*</UETR>", "");
+        String named = plain.replace("<Dbtr/>", "<ChrgsInf><Agt/></ChrgsInf><PrvsInstgAgt1/>" + PARTY);
+        String eighth = pacs008("renamed", named, named.replace("</PmtId>", "<TxId>T</TxId></PmtId>"));
         String sixth = in("06", eighth).replace("PrvsInstgAgt1", "PrvsInstgAgt");
         String second =
                 sixth.replace("001.06", "001.02").replace("AnyBIC", "BICOrBEI").replace("<Agt/>", "<Pty/>");
 
         for (String message : List.of(sixth, second, eighth)) {
-            assertEquals(List.of("ACSC", "ACSC", "ACSC"), statuses(reportOn(message)));
+            assertEquals(List.of("ACSC", "ACSC"), statuses(reportOn(message)));
         }
-        assertEquals(
-                List.of("RJCT AM05", "RJCT AM05", "RJCT AM05"),
-                statuses(reportOn(second.replace("TESTDEFF", "ELSEDEFF"))));
-        assertEquals("99997.00", cluster.balance("B01-1"));
+        assertEquals(List.of("RJCT AM05", "RJCT AM05"), statuses(reportOn(second.replace("TESTDEFF", "ELSEDEFF"))));
+        assertEquals("99998.00", cluster.balance("B01-1"));
     }
 
     @Test
@@ -108,6 +106,7 @@ class SchemaVersionsTest extends LiveMessages {
 
     private Result payAndVerify(UUID id, String sent, String payersRows, String received) throws Exception {
         list(payersRows);
+        var _ = cluster.run("propose agents --enact");
         String salt = reportOn(sent).replaceAll("(?s).*<AcctSvcrRef>(.*)</AcctSvcrRef>.*", "$1");
         Path payee = Files.createDirectory(dir.resolve("" + id));
         Files.writeString(

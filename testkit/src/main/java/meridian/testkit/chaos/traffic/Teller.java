@@ -52,14 +52,15 @@ record Teller(
     }
 
     /// Some arrays go as pacs.008, and keep to that: a transfer with the message's seal and one without are different
-    /// payments. An altered one may come either way.
+    /// payments. An altered one may come either way, and one that JSON has settled may be repeated as a pacs.008,
+    /// which must not pay.
     ///
     /// Some go twice at once. Returns the second's answers if the first was refused, since a refusal speaks for no
     /// other attempt.
     List<Span> send(Call call, int first, int count, SplittableRandom dice) throws InterruptedException {
-        boolean isDrawn = call != Call.REPEAT && dice.nextInt(MESSAGES_ONE_IN) == 0;
+        boolean isDrawn = dice.nextInt(MESSAGES_ONE_IN) == 0;
         if (isDrawn && call == Call.SEND) sealed.add(first);
-        boolean isMessage = call == Call.ALTER ? isDrawn : sealed.contains(first);
+        boolean isMessage = call == Call.ALTER ? isDrawn : sealed.contains(first) || (isDrawn && call == Call.REPEAT);
         Api way = api.attempt(dice);
         long sentMicros = recorder.nowMicros();
         boolean isHedged = dice.nextInt(HEDGED_ONE_IN) == 0;

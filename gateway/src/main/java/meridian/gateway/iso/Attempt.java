@@ -1,0 +1,172 @@
+package meridian.gateway.iso;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import meridian.client.Answer;
+import meridian.client.Answers;
+import meridian.client.Status;
+import meridian.client.Turn;
+import meridian.client.UnavailableException;
+import meridian.protocol.operation.OperationsBuilder;
+import org.jspecify.annotations.Nullable;
+
+/// Carries out one request's decisions, in one submission.
+///
+/// A transfer and a rejection both carry their transaction's [Seal], so the gateway's index of ids replays a true
+/// resend by itself. Only where an id turns out to be taken is its operation fetched, and the transaction decided anew.
+final class Attempt {
+    /// Pending: the id was taken by an operation that never reached the ledger.
+    private static final String ID_FREED = "id_freed";
+
+    private static final int FETCHED_AT_ONCE = 256;
+
+    private final Decider decider;
+    private final SaltKeys keys;
+    private final List<Instruction> instructions;
+    private final LedgerCalls ledger;
+    private final Decision[] decisions;
+    private final Settlement[] settlements;
+    private final Map<UUID, CompletableFuture<Optional<Stored>>> fetched = new ConcurrentHashMap<>();
+
+    Attempt(Decider decider, SaltKeys keys, List<Instruction> instructions, LedgerCalls ledger) {
+        this.decider = decider;
+        this.keys = keys;
+        this.instructions = instructions;
+        this.ledger = ledger;
+        decisions = instructions.stream().map(decider::decide).toArray(Decision[]::new);
+        settlements = new Settlement[decisions.length];
+    }
+
+    static Settlement unavailable(UUID id, Throwable failure) {
+        if (failure.getCause() instanceof LedgerCalls.StillOpen open) return new Settlement(id, open.answer(), "");
+        if (failure.getCause() instanceof UnavailableException)
+            return Settlement.uncertified(id, Status.PENDING, "unavailable");
+        throw new IllegalStateException("the owner of an id could not be read", failure);
+    }
+
+    CompletableFuture<List<Settlement>> settle(@Nullable Turn turn) {
+        return look(where(this::writes), 1, LedgerCalls.ANY_HEIGHT)
+                .thenCompose(_ -> write(where(this::writes), turn))
+                .thenCompose(_ -> lookOrFail(where(this::isUnanswered), LedgerCalls.ANY_HEIGHT))
+                // That an id is unused holds only at the newest height.
+                .thenCompose(_ -> lookOrFail(where(this::isUnanswered), LedgerCalls.NEWEST))
+                .thenApply(_ -> {
+                    for (int i : where(this::isUnanswered)) {
+                        settlements[i] = decisions[i] instanceof Decision.Wait(UUID id, Obstacle why)
+                                ? Settlement.uncertified(id, Status.INVALID, why.label())
+                                : Settlement.uncertified(decisions[i].id(), Status.PENDING, ID_FREED);
+                    }
+                    return Arrays.asList(settlements);
+                });
+    }
+
+    private CompletableFuture<Void> write(List<Integer> some, @Nullable Turn turn) {
+        var operations = new OperationsBuilder(decider.bank(), 2 * some.size());
+        var salts = new ArrayList<String>(some.size());
+        for (int i : some) {
+            var write = (Decision.Write) decisions[i];
+            Seal seal = keys.seal(write.content());
+            salts.add(seal.salt());
+            operations.add(write.operation(seal));
+        }
+        return ledger.submit(operations.packed(), turn).thenAccept(answers -> take(some, salts, answers));
+    }
+
+    private void take(List<Integer> sent, List<String> salts, Answers answers) {
+        for (int position = 0; position < sent.size(); position++) {
+            int i = sent.get(position);
+            Answer answer = answers.get(position);
+            boolean isAnothers = answer.status() == Status.CONFLICT
+                    || (answer.status() == Status.CANCELLED && decisions[i] instanceof Decision.Pay);
+            if (isAnothers) continue;
+            boolean isCertified = answer.status().isCertified();
+            if (isCertified && decisions[i] instanceof Decision.Reject reject) {
+                answer = new Answer(
+                        answer.status(),
+                        reject.why().label(),
+                        answer.height(),
+                        answer.index(),
+                        answer.replayed(),
+                        answer.basis());
+            }
+            settlements[i] = new Settlement(decisions[i].id(), answer, isCertified ? salts.get(position) : "");
+        }
+    }
+
+    private CompletableFuture<Void> lookOrFail(List<Integer> some, long minHeight) {
+        return look(some, 0, minHeight).exceptionally(failure -> {
+            for (int i : some) settlements[i] = unavailable(decisions[i].id(), failure);
+            return null;
+        });
+    }
+
+    /// Decides anew about those that have a used id.
+    ///
+    /// @param skipped 1 to leave out a transaction's own id, which submitting it will try
+    private CompletableFuture<Void> look(List<Integer> some, int skipped, long minHeight) {
+        List<List<UUID>> ids = some.stream()
+                .map(i -> decider.idsOf(instructions.get(i).identity()))
+                .toList();
+        List<UUID> asked =
+                ids.stream().flatMap(each -> each.stream().skip(skipped)).toList();
+        return ledger.usedAmong(asked, minHeight).thenCompose(used -> {
+            CompletableFuture<Void> done = CompletableFuture.allOf();
+            for (List<Integer> window : IntStream.range(0, some.size())
+                    .filter(at -> ids.get(at).stream().anyMatch(used::contains))
+                    .boxed()
+                    .gather(Gatherers.windowFixed(FETCHED_AT_ONCE))
+                    .toList()) {
+                done = done.thenCompose(_ -> CompletableFuture.allOf(window.stream()
+                        .map(at -> decideAnew(some.get(at), ids.get(at)))
+                        .toArray(CompletableFuture<?>[]::new)));
+            }
+            return done.thenRun(fetched::clear);
+        });
+    }
+
+    private CompletableFuture<Void> decideAnew(int i, List<UUID> ids) {
+        var stored = new ConcurrentHashMap<UUID, Stored>();
+        return CompletableFuture.allOf(ids.stream().map(id -> fetch(id, stored)).toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    decisions[i] = decider.decide(instructions.get(i), stored, keys);
+                    if (decisions[i] instanceof Decision.Repeat(Settlement found)) settlements[i] = found;
+                })
+                .exceptionally(failure -> {
+                    settlements[i] = unavailable(decisions[i].id(), failure);
+                    return null;
+                });
+    }
+
+    /// Adds what an id holds, and what that points to.
+    private CompletableFuture<?> fetch(UUID id, Map<UUID, Stored> into) {
+        return requireNonNull(fetched.computeIfAbsent(id, ledger::stored)).thenCompose(found -> {
+            if (found.isEmpty() || into.put(id, found.get()) != null) return completedFuture(found);
+            UUID target = found.get().pointsTo();
+            return target == null ? completedFuture(found) : fetch(target, into).thenApply(_ -> found);
+        });
+    }
+
+    private boolean isUnanswered(int i) {
+        return settlements[i] == null;
+    }
+
+    private boolean writes(int i) {
+        return isUnanswered(i) && decisions[i] instanceof Decision.Write;
+    }
+
+    private List<Integer> where(IntPredicate test) {
+        return IntStream.range(0, decisions.length).filter(test).boxed().toList();
+    }
+}

@@ -1,0 +1,116 @@
+package meridian.gateway.iso;
+
+import static java.util.stream.Collectors.joining;
+
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/// The texts of a transaction that decide its id, its date and the bank that pays it. `docs/resends.md` has the rules,
+/// and `model/identity.py` checks them. Equal [Content] gives the same id, date and agents.
+///
+/// @param identifiers with no UETR, its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line for each, in form NFKC
+/// @param place with no UETR, among its message's transactions that have these very identifiers, from 1
+/// @param date `IntrBkSttlmDt`, or empty
+/// @param created `CreDtTm`, or empty
+/// @param isFlagged whether its business header calls it a duplicate, or a possible one
+public record Identity(
+        @Nullable UUID uetr,
+        String identifiers,
+        int place,
+        Agent debtorAgent,
+        Agent payerAgent,
+        String date,
+        String created,
+        boolean isFlagged) {
+    private static final String NOT_PROVIDED = "NOTPROVIDED";
+
+    public boolean hasUetr() {
+        return uetr != null;
+    }
+
+    /// Whether it has a name that stays the same in any message.
+    boolean isNamed() {
+        return hasUetr() || !transactionId().isEmpty();
+    }
+
+    /// The day by which its payer is found. With a UETR `CreDtTm` is no content, so it cannot count.
+    LocalDate day() {
+        try {
+            return dayText().isEmpty() ? AgentEntry.EARLIEST : LocalDate.parse(dayText());
+        } catch (DateTimeException _) {
+            return AgentEntry.EARLIEST;
+        }
+    }
+
+    /// Under version 3 of the rules.
+    public UUID id(Roster founders) {
+        if (uetr != null || !isNamed()) return tidyId();
+        return Ids.ofTransaction(agentNames(founders).getFirst(), transactionId(), dayText());
+    }
+
+    /// What releases up to 3.0.0 gave it.
+    UUID formerId() {
+        return uetr != null ? uetr : Ids.derived(identifiers, place);
+    }
+
+    /// What they gave its first twin, had that no surplus spaces.
+    UUID tidyId() {
+        if (uetr != null) return uetr;
+        return Ids.derived(
+                Stream.of(identifiers.split("\n", -1)).map(Content::normalised).collect(joining("\n")), 1);
+    }
+
+    /// The ids of a copy that gave fewer identifiers of its agent or, with no settlement date, was stamped the day
+    /// before. Another transaction may have them too.
+    List<UUID> kindredIds(Roster founders) {
+        if (uetr != null || !isNamed()) return List.of();
+        var days = new ArrayList<>(List.of(dayText()));
+        if (date.isEmpty() && day().isAfter(AgentEntry.EARLIEST))
+            days.add(day().minusDays(1).toString());
+        return days.stream()
+                .flatMap(day -> agentNames(founders).stream().map(name -> List.of(name, day)))
+                .skip(1)
+                .map(key -> Ids.ofTransaction(key.getFirst(), transactionId(), key.getLast()))
+                .toList();
+    }
+
+    /// Whether a transfer under this id may be of this transaction, by the rules of any release.
+    public boolean mayHave(UUID id) {
+        return uetr != null ? uetr.equals(id) : Ids.mayBeDerived(id);
+    }
+
+    private String dayText() {
+        return MessageReader.dayOf(Content.normalised(date.isEmpty() && uetr == null ? created : date));
+    }
+
+    private String transactionId() {
+        String written = Content.normalised(identifiers.substring(identifiers.lastIndexOf('\n') + 1));
+        return written.equals(NOT_PROVIDED) ? "" : written;
+    }
+
+    /// One for each identifier of the debtor's agent, the BIC first. A founder has one name however it is spelled. The
+    /// clearing system is left out, since a copy may add it, and an id counts only within its bank.
+    private List<String> agentNames(Roster founders) {
+        var names = new ArrayList<String>();
+        var banks = new ArrayList<String>();
+        if (!debtorAgent.bic().isEmpty()) {
+            String founder = new Agent(debtorAgent.bic(), "", "").bankFixedBy(founders);
+            names.add(founder == null ? "bic:" + debtorAgent.bic() : AgentKey.NAMED + founder);
+        }
+        for (Agent.Member member : debtorAgent.members()) {
+            String bank = new Agent("", member.id(), "").bankFixedBy(founders);
+            if (bank == null) names.add("member:" + member.id());
+            else banks.add(AgentKey.NAMED + bank);
+        }
+        names.addAll(banks);
+        return names.isEmpty() ? List.of("") : names.stream().distinct().toList();
+    }
+}

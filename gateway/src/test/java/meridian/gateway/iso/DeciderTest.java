@@ -1,0 +1,247 @@
+package meridian.gateway.iso;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import meridian.client.Answer;
+import meridian.client.Basis;
+import meridian.gateway.iso.Decider.Past;
+import meridian.gateway.iso.Decider.Rejecting;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.AgentView;
+import meridian.protocol.agent.CutOver;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Bank 0 decides. It has won `WONNDEFF` under release 3.0.0, and `MOVEDEFF` leaves it on 10 January.
+class DeciderTest {
+    private static final long NOON = Instant.parse("2027-01-08T12:00:00Z").toEpochMilli();
+    private static final SaltKeys KEYS = new SaltKeys(List.of(Hash.ZERO));
+    private static final AccountId FROM = new AccountId(0, 1);
+    private static final AccountId TO = new AccountId(1, 1);
+    private static final String UETR = "<UETR>5a1e0c3e-7b1d-4c55-9d0a-2f6b8e41c702</UETR>";
+
+    private final Genesis genesis =
+            Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")));
+    private final Map<UUID, Stored> ledger = new HashMap<>();
+    private @Nullable CutOver cutOver = new CutOver(100, NOON);
+    private @Nullable ZoneId zone;
+
+    DeciderTest() throws IOException {}
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        UETR, founder,  2020-01-01T00:00:00Z, 2020-01-01, pay
+        TxId, founder,  2027-01-08T12:00:00Z, 2027-01-08, before_cut_over
+        TxId, founder,  2027-01-08T12:00:01Z, 2027-01-08, pay
+        TxId, founder,  2027-01-08T12:00:01Z, 2027-01-07, before_cut_over
+        TxId, founder,  2027-01-09T02:00:00,  2027-01-08, before_cut_over
+        TxId, founder,  2027-01-09T02:00:01,  2027-01-08, pay
+        TxId, founder,  '',                   2027-01-08, before_cut_over
+        UETR, WONNDEFF, 2027-01-08T11:59:55Z, 2027-01-08, pay
+        UETR, WONNDEFF, 2027-01-08T11:59:00Z, 2027-01-08, before_cut_over
+        UETR, WONNDEFF, 2027-01-08T07:00:00,  '',         pay
+        UETR, WONNDEFF, 2027-01-08T12:00:01Z, 2027-01-07, before_cut_over
+        UETR, MOVEDEFF, 2027-01-08T11:59:55Z, 2027-01-08, before_cut_over
+        UETR, MOVEDEFF, 2027-01-08T12:00:01Z, '',         before_cut_over
+        UETR, MOVEDEFF, 2027-01-08T12:00:01Z, 2027-01-09, pay
+        UETR, MOVEDEFF, 2027-01-08T12:00:01Z, 2027-01-10, other_payer
+        UETR, WONNDEFF, 2027-01-08T12:00:01Z, 2027-01-10, not_yet_due
+        UETR, NONEDEFF, 2027-01-08T12:00:01Z, 2027-01-08, agent_not_registered
+        """)
+    void afterTheSwitchOnlyThePayerPaysAndOnlyWhatNoEarlierReleaseCanHave(
+            String name, String agent, String created, String date, String expected) {
+        assertEquals(expected, said(read(name.equals("UETR") ? UETR : txId("T"), agent, created, date)));
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        UETR, founder,  2027-01-08T12:00:01Z, pay
+        TxId, founder,  2027-01-08T12:00:00Z, pay
+        TxId, founder,  2027-01-08T12:00:01Z, not_yet_due
+        UETR, WONNDEFF, 2027-01-08T12:00:00Z, pay
+        UETR, WONNDEFF, 2027-01-08T12:00:01Z, not_yet_due
+        UETR, MOVEDEFF, 2027-01-08T12:00:00Z, agent_not_registered
+        """)
+    void beforeTheSwitchABankPaysItsOwnAgentsUpToTheTimeThatItHasProven(
+            String name, String agent, String created, String expected) {
+        cutOver = null;
+        assertEquals(expected, said(read(name.equals("UETR") ? UETR : txId("T"), agent, created, "2027-01-08")));
+    }
+
+    @Test
+    void aZoneLetsAStampWithNoOffsetThrough() {
+        zone = ZoneId.of("Europe/Berlin");
+        assertEquals("before_cut_over", said(fresh(txId("T"), "2027-01-08T13:00:00")));
+        assertEquals("pay", said(fresh(txId("T"), "2027-01-08T13:00:01")));
+    }
+
+    @Test
+    void whatWasPaidBeforeTheSwitchIsRepeatedUnderItsFormerIdThoughItIsRestamped() {
+        cutOver = null;
+        UUID former = carryOut(fresh(txId("T"), "2027-01-08T11:00:00Z"));
+        cutOver = new CutOver(100, NOON);
+
+        Instruction restamped = fresh(txId("T"), "2027-01-08T13:00:00Z");
+        assertNotEquals(former, decider().decide(restamped).id());
+        assertEquals("ACSC", said(restamped));
+        assertEquals(former, decide(restamped).id());
+    }
+
+    @Test
+    void aGatewayThatHasYetToLearnOfTheSwitchRepeatsWhatAnotherHasPaid() {
+        carryOut(fresh(txId("T"), "2027-01-08T13:00:00Z"));
+        cutOver = null;
+        assertEquals("ACSC", said(fresh(txId("T"), "2027-01-08T11:00:00Z")));
+    }
+
+    @Test
+    void everySpacingFollowsThePointerOfTheThirdRelease() {
+        Instruction spaced = fresh(txId("T  1"), "2027-01-08T11:00:00Z");
+        UUID paid = spaced.identity().formerId();
+        store(new Operation.Cancel(spaced.identity().tidyId(), new Reference("0b" + Ids.compact(paid))), false);
+        store(
+                new Decision.Pay(paid, spaced.formerContent(), spaced).operation(KEYS.seal(spaced.formerContent())),
+                false);
+
+        for (String spacing : List.of("T 1", "T  1", "T   1")) {
+            Instruction copy = fresh(txId(spacing), "2027-01-08T13:00:00Z");
+            assertEquals("ACSC", said(copy));
+            assertEquals(paid, decide(copy).id());
+        }
+    }
+
+    @Test
+    void whatIsHeldIsNotRejectedByACancel() {
+        Instruction held = fresh(txId("T"), "2027-01-08T11:00:00Z");
+        store(new Operation.Cancel(decide(held).id()), false);
+        assertEquals("PDNG before_cut_over", said(held));
+    }
+
+    @Test
+    void whatTheFirstReleasePaidSettlesNoOrderThatWasMadeLater() {
+        Instruction sent = fresh(UETR, "2027-01-08T11:00:00Z");
+        store(new Operation.Transfer(decide(sent).id(), FROM, TO, 100), true);
+
+        assertEquals("ACSC content_not_compared", said(sent));
+        assertEquals(
+                "PDNG content_not_compared, but this id has already applied",
+                said(fresh(UETR, "2027-02-08T11:00:00Z")));
+    }
+
+    @Test
+    void whatTheFirstReleaseRejectedKeepsItsCodeWhileItHasItsCause() {
+        Instruction sent = fresh(UETR, "2027-01-08T11:00:00Z");
+        Instruction flawed = sent.with(FROM, null, Obstacle.UNKNOWN_PAYEE_ACCOUNT);
+        store(new Operation.Cancel(decide(sent).id()), true);
+        assertEquals("RJCT unknown_payee_account", said(flawed));
+        assertEquals("RJCT cancelled", said(sent));
+
+        store(new Operation.Cancel(decide(sent).id()), false);
+        assertEquals("RJCT cancelled", said(flawed));
+    }
+
+    /// Were these to change, a resend would be paid again. They were worked out from `docs/formats/gateway.md`.
+    @Test
+    void theIdsAreFixed() {
+        Identity identity = read(txId("T 1"), "WONNDEFF", "", "2027-01-08").identity();
+        assertEquals(
+                "f5cace8b-ae3a-8bc2-b041-d69d9abc7779",
+                identity.id(genesis.roster()).toString());
+        assertEquals("e482079b-af0b-862a-bd17-e9391777c110", identity.formerId().toString());
+    }
+
+    private UUID carryOut(Instruction sent) {
+        var write = (Decision.Write) decide(sent);
+        store(write.operation(KEYS.seal(write.content())), false);
+        return write.id();
+    }
+
+    private void store(Operation operation, boolean isOfFirstRelease) {
+        Outcome outcome = operation instanceof Operation.Cancel ? Outcome.CANCELLED : Outcome.APPLIED;
+        var answer = Answer.certified(outcome, 7, 0, true, Basis.COMMIT);
+        ledger.put(operation.id(), new Stored(operation, answer, NOON - 1, isOfFirstRelease));
+    }
+
+    private String said(Instruction sent) {
+        return switch (decide(sent)) {
+            case Decision.Pay _ -> "pay";
+            case Decision.Reject reject -> "reject " + reject.why().label();
+            case Decision.Wait waiting -> waiting.why().label();
+            case Decision.Repeat(Settlement found) -> {
+                Verdict verdict = Verdict.of(found.answer());
+                yield (verdict.status() + " " + verdict.detail()).strip();
+            }
+        };
+    }
+
+    private Decision decide(Instruction sent) {
+        return decider().decide(sent, ledger, KEYS);
+    }
+
+    private Decider decider() {
+        return new Decider(
+                payers(), 0, Rejecting.ALL, new Past(agent -> agent.bic().startsWith("WONN"), 0, zone));
+    }
+
+    private Payers payers() {
+        String own = genesis.roster().nameOfBank(0);
+        AgentRegister register = AgentRegister.founding(genesis.roster())
+                .with(List.of(
+                        new AgentEntry(AgentKey.bic("WONNDEFF"), AgentEntry.EARLIEST, own),
+                        new AgentEntry(AgentKey.bic("MOVEDEFF"), AgentEntry.EARLIEST, own),
+                        new AgentEntry(
+                                AgentKey.bic("MOVEDEFF"),
+                                LocalDate.of(2027, 1, 10),
+                                genesis.roster().nameOfBank(1))));
+        return new Payers(genesis, genesis.roster(), new AgentView(register, cutOver, NOON));
+    }
+
+    private static String txId(String text) {
+        return "<TxId>" + text + "</TxId>";
+    }
+
+    private Instruction fresh(String ids, String created) {
+        return read(ids, "founder", created, "2027-01-08");
+    }
+
+    private Instruction read(String ids, String agent, String created, String date) {
+        String words = agent.equals("founder") ? "member=" + genesis.roster().nameOfBank(0) : "bic=" + agent;
+        String header = "<CreDtTm>%s</CreDtTm><IntrBkSttlmDt>%s</IntrBkSttlmDt>".formatted(created, date);
+        String xml = Shorthand.message(header, "<PmtId>" + ids + "</PmtId>" + Shorthand.agent("DbtrAgt", words));
+        Message.Transaction read = Shorthand.first(Pacs008.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), 1));
+        return new Instruction(
+                read.identity(),
+                Instruction.Twins.NONE,
+                read.content(),
+                read.formerContent(),
+                read.variants(),
+                FROM,
+                TO,
+                100,
+                Operation.NO_DEADLINE,
+                null);
+    }
+}

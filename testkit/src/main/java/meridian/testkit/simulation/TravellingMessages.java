@@ -1,0 +1,151 @@
+package meridian.testkit.simulation;
+
+import static meridian.testkit.invariant.Promise.STATUS_IS_OF_WHAT_WAS_SENT;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.operation.Amount;
+import meridian.testkit.simulation.MessageDesk.Listing;
+import meridian.testkit.simulation.machine.Dice;
+
+/// Sends copies of transactions to any gateway of any bank, each of which takes the debtor for its own. A copy differs
+/// only as `docs/resends.md` allows, so no transaction may be paid twice, or both paid and rejected. The amount of the
+/// Nth is 2^N, so that the money shows which were paid.
+public final class TravellingMessages {
+    public static final int MOST = 16;
+
+    /// The account of each bank that pays, and that of bank 0 which is paid.
+    public static final int PAYER = 0;
+
+    public static final int PAYEE = 1;
+
+    private static final Pattern STATUS = Pattern.compile("<TxSts>(\\w+)<(?:.*<ClrSysRef>([^<]+))?");
+
+    private enum Kind {
+        UETR,
+        TX_ID,
+        NEITHER
+    }
+
+    /// @param bic empty for the founder that is bank 0
+    /// @param isOld whether it was made before every gateway knew of the cut-over
+    private record Original(
+            int number, Kind kind, String bic, LocalDate date, Instant created, boolean isFlawed, boolean isOld) {}
+
+    private final Consortium consortium;
+    private final Dice dice;
+    private final List<Original> originals = new ArrayList<>();
+    private final Map<Original, String> places = new HashMap<>();
+    private final Map<Original, String> finalStatuses = new HashMap<>();
+
+    public TravellingMessages(Consortium consortium, Dice dice) {
+        this.consortium = consortium;
+        this.dice = dice;
+    }
+
+    /// Makes one more, whose debtor's agent is one of these BICs or a founder.
+    public void invent(List<String> bics, long nowMs, boolean isOld) {
+        if (originals.size() == MOST) return;
+        originals.add(new Original(
+                originals.size(),
+                dice.pick(List.of(Kind.values())),
+                dice.chance(0.25) ? "" : dice.pick(bics),
+                AgentRegister.dayOf(nowMs).plusDays(dice.chance(0.7) ? 0 : dice.nextInt(4)),
+                Instant.ofEpochMilli(nowMs),
+                dice.chance(0.1),
+                isOld));
+    }
+
+    /// An old one is altered only if it was made before `agedMs`, so that it shows its age
+    public void sendCopy(long nowMs, long agedMs) {
+        if (originals.isEmpty()) return;
+        Original original = dice.chance(0.4) ? originals.getLast() : dice.pick(originals);
+        boolean mayAlter = !original.isOld || original.created.toEpochMilli() < agedMs;
+        Instant created = !original.isOld && dice.chance(0.4) ? Instant.ofEpochMilli(nowMs) : original.created;
+        String messageId = mayAlter && original.kind != Kind.NEITHER && dice.chance(0.4) ? "again" : "first";
+        String named =
+                mayAlter && !original.bic.isEmpty() && dice.chance(0.2) ? "bank:" + dice.pick(consortium.banks()) : "";
+        String message = xml(original, messageId, created, " ".repeat(1 + dice.nextInt(2)), named);
+        Duration timeout = dice.chance(0.7) ? Duration.ofSeconds(1) : dice.millis(1, 50);
+        post(original, dice.pick(dice.pick(consortium.banks()).gateways()), message, timeout, named.isEmpty());
+    }
+
+    /// Sends each as it was made to every bank.
+    public void sendAll() {
+        for (Original each : originals) {
+            String message = xml(each, "first", each.created, " ", "");
+            for (SimBank bank : consortium.banks()) post(each, bank.gateway(), message, Duration.ofSeconds(2), true);
+        }
+    }
+
+    /// Of all that were reported as paid, in minor units.
+    public long sumPaid() {
+        return places.keySet().stream().mapToLong(each -> 1L << each.number).sum();
+    }
+
+    /// The new ones that have no final status. An old one may be held for good.
+    public List<String> undecided() {
+        return originals.stream()
+                .filter(each -> !each.isOld && !finalStatuses.containsKey(each))
+                .map(Original::toString)
+                .toList();
+    }
+
+    private void post(Original original, SimGateway gateway, String message, Duration timeout, boolean isSameContent) {
+        new MessageDesk(gateway.world, gateway.core().bank()).post(gateway, message, Listing.OWN, timeout, report -> {
+            Matcher status = STATUS.matcher(report);
+            if (!status.find()) throw new AssertionError("no status in " + report);
+            if (status.group(1).equals("ACSC")) {
+                String first = places.putIfAbsent(original, status.group(2));
+                require(first == null || first.equals(status.group(2)), original, "was paid twice");
+            }
+            Matcher applied = Pattern.compile("already applied at ([0-9/]+)").matcher(report);
+            if (applied.find()) {
+                String first = places.putIfAbsent(original, applied.group(1));
+                require(first == null || first.equals(applied.group(1)), original, "has applied twice");
+            }
+            if (status.group(1).equals("PDNG") || !isSameContent) return;
+            String earlier = finalStatuses.putIfAbsent(original, status.group(1));
+            require(earlier == null || earlier.equals(status.group(1)), original, "was both paid and rejected");
+        });
+    }
+
+    private static void require(boolean holds, Original original, String otherwise) {
+        STATUS_IS_OF_WHAT_WAS_SENT.require(holds, () -> original + " " + otherwise);
+    }
+
+    private String xml(Original original, String messageId, Instant created, String spaces, String named) {
+        String name = "T" + spaces + original.number;
+        String ids = switch (original.kind) {
+            case UETR -> "<UETR>" + new UUID(7, original.number) + "</UETR>";
+            case TX_ID -> "<TxId>" + name + "</TxId>";
+            case NEITHER -> "<EndToEndId>" + name + "</EndToEndId>";
+        };
+        String member = original.bic.isEmpty() ? consortium.bank(0).toString() : named;
+        String agent = (original.bic.isEmpty() ? "" : "<BICFI>" + original.bic + "</BICFI>")
+                + (member.isEmpty() ? "" : "<ClrSysMmbId><MmbId>" + member + "</MmbId></ClrSysMmbId>");
+        return """
+                <FIToFICstmrCdtTrf><GrpHdr><MsgId>%s</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+                <CdtTrfTxInf><PmtId>%s</PmtId><IntrBkSttlmAmt Ccy="%s">%s</IntrBkSttlmAmt>
+                <IntrBkSttlmDt>%s</IntrBkSttlmDt><DbtrAcct><Id><Othr><Id>payer</Id></Othr></Id></DbtrAcct>
+                <DbtrAgt><FinInstnId>%s</FinInstnId></DbtrAgt><CdtrAcct><Id><Othr><Id>payee</Id></Othr></Id></CdtrAcct>
+                </CdtTrfTxInf></FIToFICstmrCdtTrf>
+                """.formatted(
+                messageId,
+                created,
+                ids,
+                original.isFlawed ? "XXX" : consortium.genesis().currency(),
+                Amount.format(1L << original.number, consortium.genesis().decimals()),
+                original.date,
+                agent);
+    }
+}
