@@ -294,6 +294,14 @@ class VerdictTest {
     }
 
     @Test
+    void soIsOneWithNoClaimThatItIsUnusedUnlessTheBankHasASecondGateway() throws IOException {
+        run.write(11, Call.REPEAT, Span.open(0, 3, Status.NOT_SENT));
+        assertBreaks(Promise.REFUSED_STAYS_OUT);
+        run.events.add(new Event.SecondGateway(0, 0));
+        assertBreaks();
+    }
+
+    @Test
     void aCertificateWithoutAQuorumIsFound() throws IOException {
         run.write(4, Call.SEND, applied(6, 1, 15));
         run.rows.add(3, new Row(15, 0, 6, Status.APPLIED));

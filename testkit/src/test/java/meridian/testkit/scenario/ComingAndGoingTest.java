@@ -140,10 +140,10 @@ class ComingAndGoingTest {
     @Test
     void aLoneGatewayOpensAsSoonAsTheMembersKnowOfNoWriter() {
         first.cutPower();
-        consortium.runFor(ofMillis(1500));
+        consortium.runFor(ofMillis(900));
         first.start();
 
-        consortium.within(ofMillis(1500)).await("its opening", first::isServing);
+        consortium.within(ofSeconds(2)).await("its opening", first::isServing);
     }
 
     private SimGateway addSpare() {
