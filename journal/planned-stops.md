@@ -29,6 +29,12 @@ a calm 44. A leaver now adds its doubt when f others need another view, and stay
 It fails `/health`, passes its banks on while its port is open, and then drains. At 1.2 s it closes its banks, so that open writes get
 their own `pending`. `down` stops gateways before nodes, or their last calls would have no ledger to finish on.
 
+Closing the port at once lost 25 and 20 of 32 callers in two runs of four. Callers that one block has answered reconnect together, and the kernel resets those that it still
+holds. So the port stays open for 50 ms, without deferred accepts, and then closes in a gap of 2 ms. Six runs then lost 0, 0, 0, 0, 1 and 7: a caller can still connect just as it closes.
+
+With a spare and 16 callers on kept connections, on a busy machine, three stops took 0.5 to 0.9 s and cut no call. The longest waits were 0.21 to 0.40 s, against 0.09 to 0.15 before each.
+A kill cut all 16, and its longest wait was 0.47 s.
+
 Nothing is flushed or closed for the data's sake, so a stop that runs out of time is merely the crash that it used to be.
 
 **Tests.** `PlannedStopTest`, and `OrdinaryHostsTest` on real processes.

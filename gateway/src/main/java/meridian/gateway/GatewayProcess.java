@@ -60,7 +60,10 @@ public final class GatewayProcess implements AutoCloseable {
     private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 120 << 20, 16_384, 120_000);
     private static final int BANKS_OPENED_AT_ONCE = 8;
 
-    /// From the start of a planned stop: when calls that are still open are answered `pending`, and then 503.
+    /// From the start of a planned stop: when it ceases to wait for the spares, when calls that are still open are
+    /// answered `pending`, and when any that remain get 503.
+    private static final Duration HAND_OVER = Duration.ofMillis(900);
+
     private static final Duration LAST_CALLS = Duration.ofMillis(1200);
 
     private static final Duration LAST_ANSWERS = Duration.ofMillis(1400);
@@ -254,6 +257,12 @@ public final class GatewayProcess implements AutoCloseable {
     private void leave(Api api, HttpServer http, GatewayHost host) {
         long startNanos = System.nanoTime();
         api.failHealth();
+        // A bank whose loop hangs never keeps its own timeout.
+        CompletableFuture.allOf(tenants.values().stream()
+                        .map(tenant -> tenant.gateway().handOver(HAND_OVER))
+                        .toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, HAND_OVER.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
         CompletableFuture<Void> drained = http.drain(LAST_ANSWERS.minusNanos(System.nanoTime() - startNanos));
         long leftNanos = LAST_CALLS.toNanos() - (System.nanoTime() - startNanos);
         drained.copy().completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS).join();
