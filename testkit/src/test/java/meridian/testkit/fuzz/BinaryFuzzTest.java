@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.message.FollowMessage;
@@ -84,6 +87,9 @@ class BinaryFuzzTest {
                         new Change.SuspendBank(founder.name(), true),
                         new Change.SetParameter(Parameter.SILENCE_MILLIS, 1000),
                         new Change.SwitchRules(2, 1000),
+                        new Change.RegisterAgents(List.of(
+                                new AgentEntry(AgentKey.bic("OAKKDEFF"), AgentEntry.EARLIEST, founder.name()),
+                                new AgentEntry(AgentKey.member("GBDSC", "200000"), LocalDate.of(2030, 1, 1), null))),
                         new Change.RevokeKey(founder.name(), founder.paymentKey()),
                         new Change.MoveNode("core-2", founder.nodes().getFirst().address()))
                 .forEach(change -> acts.add(governance(change)));
