@@ -290,6 +290,7 @@ public final class Gateway implements Receiver {
         if (account.bank() != bank()) throw new IllegalArgumentException("the account belongs to another bank");
         return offer(
                 true,
+                true,
                 timeout,
                 aboveFloor(minHeight, (floor, deadline) -> engine.balances.of(account, floor, deadline)));
     }
@@ -400,7 +401,7 @@ public final class Gateway implements Receiver {
     }
 
     private <T> CompletableFuture<T> read(long minHeight, Duration timeout, Reading<T> body) {
-        return call(timeout, aboveFloor(minHeight, body));
+        return offer(true, false, timeout, aboveFloor(minHeight, body));
     }
 
     private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
@@ -411,12 +412,12 @@ public final class Gateway implements Receiver {
     }
 
     private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {
-        return offer(false, timeout, body);
+        return offer(false, false, timeout, body);
     }
 
     private <T> CompletableFuture<T> offer(
-            boolean isPatient, Duration timeout, LongFunction<CompletableFuture<T>> body) {
-        var read = new Read<>(isPatient, deadlineNanos(timeout), body, new CompletableFuture<>());
+            boolean isQuery, boolean isPatient, Duration timeout, LongFunction<CompletableFuture<T>> body) {
+        var read = new Read<>(isQuery, isPatient, deadlineNanos(timeout), body, new CompletableFuture<>());
         inbox.offer(read);
         return read.future();
     }

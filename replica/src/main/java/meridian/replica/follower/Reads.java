@@ -11,7 +11,6 @@ import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.committee.Peer;
-import meridian.protocol.flow.Mailbox;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ClientMessage.Query;
@@ -46,7 +45,6 @@ public final class Reads implements Part {
     /// Likewise, of the register of agents.
     private static final int AGENTS_PER_SECOND = 2 * AgentRegister.MAX_ENTRIES;
 
-    private static final Duration MAX_WAIT = Duration.ofSeconds(1);
     private static final Duration HEIGHT_WAIT = Duration.ofMillis(100);
     private static final Duration CURRENCY_PAUSE = Duration.ofMillis(500);
 
@@ -54,7 +52,7 @@ public final class Reads implements Part {
     private final Follower follower;
     private final BooleanSupplier isCurrent;
     private final HistoryReads history;
-    private final Mailbox<Integer> toExecution;
+    private final ReadTurns toExecution;
     private final Map<Integer, TokenBucket> handoversByBank = new ConcurrentHashMap<>();
     private final Map<Integer, TokenBucket> agentsByBank = new ConcurrentHashMap<>();
     private final AtomicIntegerArray openQueries = new AtomicIntegerArray(Roster.MAX_BANKS);
@@ -67,8 +65,7 @@ public final class Reads implements Part {
         this.platform = platform;
         this.follower = follower;
         this.isCurrent = isCurrent;
-        this.toExecution =
-                new Mailbox<>(follower.loop(), (long) MAX_OPEN_QUERIES_PER_BANK * Mailbox.MIN_TASK_BYTES, MAX_WAIT);
+        this.toExecution = new ReadTurns(follower.loop(), MAX_OPEN_QUERIES_PER_BANK);
         this.history = new HistoryReads(platform, follower);
     }
 
@@ -190,8 +187,7 @@ public final class Reads implements Part {
     }
 
     private void read(Asker asker, long proofs, StateRead read) {
-        Runnable task = () -> follower.reads().add(read, HEIGHT_WAIT);
-        if (!toExecution.post(asker.bank(), proofs * Mailbox.MIN_TASK_BYTES, task, read::fail)) read.fail();
+        toExecution.add(asker.bank(), proofs, () -> follower.reads().add(read, HEIGHT_WAIT), read::fail);
     }
 
     private static final class ProofRead implements StateRead {

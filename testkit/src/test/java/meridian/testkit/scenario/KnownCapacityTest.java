@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import meridian.client.ClientSettings;
 import meridian.protocol.operation.Operation;
 import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
@@ -33,7 +34,7 @@ class KnownCapacityTest {
     @Test
     @KnownBug("it to be level")
     void aRestartedMemberCatchesUpAtAnyRateThatTheOthersSustain() {
-        restartAMemberUnder(4000);
+        ExpectedFailure.promise(() -> restartAMemberUnder(4000));
     }
 
     @Test
@@ -45,7 +46,8 @@ class KnownCapacityTest {
     @Test
     @KnownBug("transfers refused")
     void coldMembersThatShareCoresRefuseNothingOfALoadThatTheySustainOnceWarm() {
-        assertEquals(0, refusalsWhileMembersStartWith(0.1), "transfers refused");
+        long refusals = refusalsWhileMembersStartWith(0.1);
+        ExpectedFailure.promise(() -> assertEquals(0, refusals, "transfers refused"));
     }
 
     @Test
@@ -55,7 +57,6 @@ class KnownCapacityTest {
 
     /// The ledger takes about 100 a second, and the gateway has accepted its whole queue before it could know.
     @Test
-    @KnownBug("is not served")
     void aLightLoadIsServedFiveSecondsAfterAnOverloadThatFilledAQueueAtOnce() {
         assertTrue(isServedAfterABurstOf(QUEUE), "a light load is not served");
     }
@@ -63,6 +64,33 @@ class KnownCapacityTest {
     @Test
     void itIsAfterASmallerOne() {
         assertTrue(isServedAfterABurstOf(QUEUE / 5));
+    }
+
+    @Test
+    void whatIsShedOfAQueueIsItsEndAndPaysOnceWhenItIsSentAgain() {
+        Consortium consortium = withASmallQueue();
+        SimBank bank = consortium.bank(0);
+        limitMembers(consortium, 1, Costs.REAL.scaled(16_000, 1));
+        long before = bank.account(1).certifiedBalance();
+        List<Operation.Transfer> transfers = transfers(bank, QUEUE);
+        List<Payment> first = bank.submit(transfers);
+        List<Payment> resent = bank.submit(transfers);
+        consortium
+                .within(ofSeconds(6))
+                .await("every answer", () -> resent.getLast().isAnswered());
+
+        consortium.runFor(ofSeconds(10));
+        int paid = (int)
+                first.stream().takeWhile(kept -> !kept.status().isTurnedAway()).count();
+        assertTrue(paid < QUEUE);
+        assertEquals(before + paid, bank.account(1).certifiedBalance());
+        for (List<Payment> call : List.of(first, resent))
+            call.subList(paid, QUEUE)
+                    .forEach(shed -> assertTrue(shed.answer().status().isTurnedAway()));
+
+        limitMembers(consortium, 1, Costs.REAL);
+        consortium.within(ofSeconds(5)).awaitAnswers(bank.submit(transfers));
+        assertEquals(before + QUEUE, bank.account(1).certifiedBalance());
     }
 
     private static boolean isServedAfterABurstOf(int count) {
@@ -133,9 +161,13 @@ class KnownCapacityTest {
     }
 
     private static List<Payment> pay(SimBank bank, int count) {
-        return bank.submit(Stream.generate(() -> new Operation.Transfer(
+        return bank.submit(transfers(bank, count));
+    }
+
+    private static List<Operation.Transfer> transfers(SimBank bank, int count) {
+        return Stream.generate(() -> new Operation.Transfer(
                         bank.newId(), bank.account(0).id(), bank.account(1).id(), 1))
                 .limit(count)
-                .toList());
+                .toList();
     }
 }

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param body takes the deadline
 public record Read<T>(
-        boolean isPatient, long deadlineNanos, LongFunction<CompletableFuture<T>> body, CompletableFuture<T> future)
+        boolean isQuery,
+        boolean isPatient,
+        long deadlineNanos,
+        LongFunction<CompletableFuture<T>> body,
+        CompletableFuture<T> future)
         implements Inbox.Call {
     @Override
     public int weight() {

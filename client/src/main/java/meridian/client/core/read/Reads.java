@@ -50,6 +50,8 @@ public final class Reads implements Guests.Lookups {
 
     record Head(BankProof proof, Anchor anchor) {}
 
+    private record AskedHead(long least, long deadlineNanos, CompletableFuture<Head> answer) {}
+
     private final int bank;
     private final Loop loop;
     private final Certificates certificates;
@@ -58,6 +60,7 @@ public final class Reads implements Guests.Lookups {
     private final Tenure tenure;
     private final Spare spare;
     private final List<Runnable> paused = new ArrayList<>();
+    private @Nullable AskedHead lastAsked;
 
     public Reads(
             Environment environment,
@@ -92,6 +95,17 @@ public final class Reads implements Guests.Lookups {
     /// The bank's state, which is also compared with the gateway's own chain.
     CompletableFuture<Head> head(long minHeight, long deadlineNanos) {
         return headFrom(floor(minHeight), deadlineNanos);
+    }
+
+    /// The same for lookups, which share a question that is still open, so that many cost the nodes no more than one.
+    private CompletableFuture<Head> sharedHead(long minHeight, long deadlineNanos) {
+        long least = floor(minHeight);
+        AskedHead open = lastAsked;
+        // A height that may never come must not hold up the others.
+        if (open != null && !open.answer.isDone() && open.least == least && open.deadlineNanos - deadlineNanos <= 0)
+            return open.answer.exceptionallyCompose(failure -> later(String.valueOf(failure.getMessage())));
+        lastAsked = new AskedHead(least, deadlineNanos, headFrom(least, deadlineNanos));
+        return lastAsked.answer;
     }
 
     private CompletableFuture<Head> headFrom(long least, long deadlineNanos) {
@@ -148,7 +162,7 @@ public final class Reads implements Guests.Lookups {
         if (known.answer() == null && tenure.seeksWriter() && !tenure.isOpening()) {
             return spare.lookUp(id, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
         }
-        return head(minHeight, deadlineNanos).thenCompose(head -> {
+        return sharedHead(minHeight, deadlineNanos).thenCompose(head -> {
             Lookup found = find(id);
             if (isCertified(found)) return completedFuture(found);
             ChainHead last = head.proof.state().head();

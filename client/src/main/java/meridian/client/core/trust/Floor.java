@@ -15,6 +15,7 @@ import meridian.client.UnavailableException;
 import meridian.client.core.port.Environment;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
@@ -29,6 +30,12 @@ import meridian.protocol.port.Network;
 public final class Floor {
     /// While a poll is unanswered, reads gather for this long to share the next.
     private static final long GATHERING_NANOS = 5_000_000;
+
+    /// A read that finds no poll under way sends one at once, but only so often. Members answer on the thread that
+    /// orders payments, and nearby ones would otherwise be polled thousands of times a second.
+    private static final int PROMPT_POLLS_PER_SECOND = 50;
+
+    private static final Duration PROMPT_POLLS_SAVED = Duration.ofSeconds(10);
 
     /// Longer than a block takes from its first vote to a standby.
     private static final long DOUBT_NANOS = 200_000_000;
@@ -62,6 +69,7 @@ public final class Floor {
     private final ArrayDeque<Hopeful<?>> hopefuls = new ArrayDeque<>();
     private final Map<String, Long> latestReports = new HashMap<>();
     private final Backoff silence = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
+    private final TokenBucket promptPolls;
     private List<Waiter> gathered = new ArrayList<>();
     private int waiting;
     private long lastNumber;
@@ -82,6 +90,7 @@ public final class Floor {
         // An answer to an earlier life's poll must not pass for one to this life's.
         lastNumber = environment.random().nextLong(1L << 62);
         nextPollNanos = loop.nanoTime();
+        promptPolls = new TokenBucket(PROMPT_POLLS_PER_SECOND, PROMPT_POLLS_SAVED, loop.nanoTime());
     }
 
     /// Runs a read that begins now at its floor.
@@ -226,7 +235,7 @@ public final class Floor {
     private void planPoll() {
         if (pollPlanned) return;
         pollPlanned = true;
-        boolean isUrgent = rounds.isEmpty();
+        boolean isUrgent = rounds.isEmpty() && promptPolls.tryTake(1, loop.nanoTime());
         Runnable task = () -> {
             pollPlanned = false;
             if (waiting > 0) poll();

@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.protocol.port.Loop;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 /// A write that is turned away here was never looked at, so it is `pending`, and its caller must send it again for as
 /// long as it takes. Only the loop can shed load for good, by refusing. So the bound is far above any burst.
 ///
+/// Queries have a line and a bound of their own, and only a few run in a turn, so they hold up no payment.
+///
 /// While a gateway waits to sign its next batch, writes pile up here without waking it.
 public final class Inbox {
     /// The loop turns to its other work, such as certificates, after this much.
@@ -23,6 +26,9 @@ public final class Inbox {
     /// A resting loop is woken for this much, so that little is left to do when the rest ends.
     private static final int WAKE_WEIGHT = 256;
 
+    private static final int QUERIES_PER_TURN = 64;
+    private static final int MAX_QUERIES = 1 << 18;
+
     public interface Call {
         /// Roughly the number of operations that it holds.
         int weight();
@@ -30,11 +36,19 @@ public final class Inbox {
         /// Whether it may wait for the next batch to be signed.
         boolean isPatient();
 
+        /// Whether it only reads, so that later calls may overtake it.
+        default boolean isQuery() {
+            return false;
+        }
+
         void run();
 
         /// Called on any thread, in place of [#run], with one of [Reasons].
         void turnAway(String reason);
     }
+
+    /// @param callsBefore it overtakes none of them, so a lookup sees the write that was made before it
+    private record Query(Call call, long callsBefore) {}
 
     private final Loop loop;
     private final int maxWeight;
@@ -42,6 +56,10 @@ public final class Inbox {
     private final Runnable afterTurn;
     private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
     private final AtomicInteger weight = new AtomicInteger();
+    private final Queue<Query> queries = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger queryCount = new AtomicInteger();
+    private final AtomicLong offered = new AtomicLong();
+    private final AtomicLong taken = new AtomicLong();
     private final AtomicBoolean turnPlanned = new AtomicBoolean();
     private final AtomicInteger rests = new AtomicInteger();
     private volatile boolean closed;
@@ -54,12 +72,17 @@ public final class Inbox {
     }
 
     public void offer(Call call) {
-        if (weight.get() > maxWeight) {
+        if (call.isQuery() ? queryCount.get() >= MAX_QUERIES : weight.get() > maxWeight) {
             call.turnAway(Reasons.OVERLOADED);
             return;
         }
-        int waiting = weight.addAndGet(call.weight());
-        calls.add(call);
+        int waiting = call.isQuery() ? queryCount.incrementAndGet() * call.weight() : weight.addAndGet(call.weight());
+        if (call.isQuery()) {
+            queries.add(new Query(call, offered.get()));
+        } else {
+            offered.incrementAndGet();
+            calls.add(call);
+        }
         if (closed) close();
         else if (rests.get() == 0 || !call.isPatient() || waiting >= WAKE_WEIGHT) planTurn();
     }
@@ -72,13 +95,14 @@ public final class Inbox {
             atEnd.run();
             afterTurn.run();
             // A call that comes from now on sees this, and one that came before is seen here.
-            if (rests.decrementAndGet() == 0 && !calls.isEmpty()) planTurn();
+            if (rests.decrementAndGet() == 0 && !isEmpty()) planTurn();
         });
     }
 
     public void close() {
         closed = true;
         for (Call call = take(); call != null; call = take()) call.turnAway(Reasons.STOPPED);
+        for (Call query = takeQuery(); query != null; query = takeQuery()) query.turnAway(Reasons.STOPPED);
     }
 
     private void planTurn() {
@@ -90,21 +114,40 @@ public final class Inbox {
         afterTurn.run();
         turnPlanned.set(false);
         // From a timer, so that what nodes have sent meanwhile comes first.
-        if (!calls.isEmpty() && turnPlanned.compareAndSet(false, true)) loop.after(0, this::turn);
+        if (!isEmpty() && turnPlanned.compareAndSet(false, true)) loop.after(0, this::turn);
     }
 
     private void runCalls() {
         for (int done = 0; done < TURN_WEIGHT; ) {
             Call call = take();
-            if (call == null) return;
+            if (call == null) break;
             call.run();
             done += call.weight();
         }
+        for (int done = 0; done < QUERIES_PER_TURN; done++) {
+            Query next = queries.peek();
+            Call query = next == null || next.callsBefore > taken.get() ? null : takeQuery();
+            if (query == null) return;
+            query.run();
+        }
+    }
+
+    private boolean isEmpty() {
+        return calls.isEmpty() && queries.isEmpty();
+    }
+
+    private @Nullable Call takeQuery() {
+        Query query = queries.poll();
+        if (query == null) return null;
+        queryCount.decrementAndGet();
+        return query.call;
     }
 
     private @Nullable Call take() {
         Call call = calls.poll();
-        if (call != null) weight.addAndGet(-call.weight());
+        if (call == null) return null;
+        weight.addAndGet(-call.weight());
+        taken.incrementAndGet();
         return call;
     }
 }

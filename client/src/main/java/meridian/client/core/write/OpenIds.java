@@ -9,7 +9,8 @@ import meridian.client.core.port.IdHash;
 /// allocates nor boxes for an entry. It holds only a hash of each id, so a search for a new one reads a single cache
 /// line. The id itself is in its parcel.
 ///
-/// Ids are numbered as they come, and leave in the same order. So forgetting a parcel only moves a floor, and the cells
+/// Ids are numbered as they come, and those that are signed leave in the same order. So forgetting a parcel only moves
+/// a floor, and the cells
 /// below it are swept out when the table is next rebuilt.
 final class OpenIds {
     static final long ABSENT = -1;
@@ -76,6 +77,13 @@ final class OpenIds {
         parcels.headMap(floor).clear();
     }
 
+    /// Forgets the ids of this parcel and of all after it, which were never signed. Their numbers are given again.
+    void forgetFrom(Parcel parcel) {
+        next = parcel.firstNumber();
+        parcels.tailMap(next).clear();
+        rebuild();
+    }
+
     /// Gives back the memory that a burst took.
     void trim() {
         if (cells.length > LEAST_CAPACITY && next - floor < cells.length / 32) rebuild();
@@ -116,7 +124,7 @@ final class OpenIds {
         cells = new long[Math.toIntExact(LEAST_CAPACITY + 4 * (next - floor))];
         usedCells = 0;
         for (long entry : old) {
-            if (entry != 0 && numberOf(entry) >= floor) insert(entry);
+            if (entry != 0 && numberOf(entry) >= floor && numberOf(entry) < next) insert(entry);
         }
     }
 }

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import meridian.client.ClientSettings;
+import meridian.client.Status;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Nodes;
 import meridian.protocol.chain.Batch;
@@ -30,6 +32,10 @@ public final class Outbox {
 
     /// Longer than a change of leader or of committee takes, so that neither refuses a write.
     private static final long LONGEST_QUEUEING_NANOS = 1_000_000_000;
+
+    /// After this long in the queue, an operation may be turned away after all. Batches that stop landing for as long
+    /// show an outage, and say nothing of the ledger's rate until they have been landing again for half of it.
+    private static final long SHED_AFTER_NANOS = 2 * LONGEST_QUEUEING_NANOS;
 
     /// A bank with less than this in flight is not the cause of an overload, and is not refused for one.
     private static final int BACKLOG_BYTES = 64 << 10;
@@ -71,7 +77,9 @@ public final class Outbox {
     private boolean signing;
     private boolean abandoned;
     private long progressNanos;
+    private final long begunNanos;
     private long landedNanos;
+    private long landingSinceNanos;
     private long resentNanos;
     private long lastTookNanos;
     private long resendGapNanos;
@@ -88,7 +96,7 @@ public final class Outbox {
         pace = new BatchPace(settings.batchInterval().toNanos());
         limit = new BacklogLimit(settings.maxQueuedOperations() / LEAST_BACKLOG_DIVISOR, loop.nanoTime());
         nextSigningNanos = loop.nanoTime();
-        resentNanos = loop.nanoTime();
+        begunNanos = landingSinceNanos = resentNanos = loop.nanoTime();
         landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
     }
 
@@ -100,14 +108,37 @@ public final class Outbox {
         return queuedOperations;
     }
 
-    /// Call at every tick: see [BacklogLimit#running].
-    void running() {
-        limit.running(loop.nanoTime());
+    /// Call at every tick. It turns away the newest of a queue that the ledger would take too long to certify, since a
+    /// steep overload fills the queue before it shows.
+    void tick(Callers callers) {
+        long now = loop.nanoTime();
+        limit.running(now);
+        boolean knowsRate = now - landedNanos < SHED_AFTER_NANOS && now - landingSinceNanos >= SHED_AFTER_NANOS / 2;
+        if (!knowsRate || queued.isEmpty() || now - queued.element().begunNanos() < SHED_AFTER_NANOS) return;
+        var shed = new ArrayDeque<Parcel>();
+        long excess = limit.excess((long) queuedOperations + inFlightOperations, now);
+        while (!queued.isEmpty()
+                && !queued.getLast().isInTurn()
+                && excess >= queued.getLast().count()) {
+            shed.addFirst(queued.removeLast());
+            excess -= shed.getFirst().count();
+            queuedOperations -= shed.getFirst().count();
+        }
+        if (shed.isEmpty()) return;
+        ids.forgetFrom(shed.getFirst());
+        var told = new LinkedHashSet<Submission>();
+        for (Parcel parcel : shed) told.addAll(parcel.turnAway(this::statusWhenShed));
+        told.forEach(callers::update);
+    }
+
+    /// An earlier life or another gateway may have signed the same call.
+    private Status statusWhenShed(Submission submission) {
+        return submission.isForwarded() || submission.calledNanos() - begunNanos <= 0 ? Status.PENDING : Status.UNKNOWN;
     }
 
     /// Whether a new write must be refused as overloaded.
     boolean isBackedUp() {
-        running();
+        limit.running(loop.nanoTime());
         return limit.refuses(isOverdue(), (long) queuedOperations + inFlightOperations, loop.nanoTime());
     }
 
@@ -208,6 +239,7 @@ public final class Outbox {
         limit.certified(parcel.batch().count(), loop.nanoTime() - parcel.begunNanos(), loop.nanoTime());
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;
+        if (sinceLastNanos >= SHED_AFTER_NANOS) landingSinceNanos = landedNanos;
         pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
         // The time before a resend may have been a loss, which says nothing of the ledger's speed.
         lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);

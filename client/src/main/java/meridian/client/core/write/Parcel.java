@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Function;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Reasons;
@@ -61,6 +62,7 @@ final class Parcel {
     private Basis earlyBasis = Basis.NONE;
     private long earlyNanos;
     private int answeredEarly;
+    private boolean isInTurn;
 
     Parcel(int expectedBytes, long begunNanos) {
         operations = new byte[expectedBytes];
@@ -185,9 +187,24 @@ final class Parcel {
     /// Callers may retry for as long as an outage lasts, and one that has left is charged to nobody.
     private void join(int slot, Submission submission, int position, @Nullable String conflict, boolean isOriginal) {
         if (extendLastRun(slot, submission, position, conflict, isOriginal)) return;
+        isInTurn |= submission.turn() != null;
         var run = new Run(submission, position, slot, conflict, isOriginal);
         runs.add(run);
         run.submission.whenHandedBack(() -> runs.remove(run));
+    }
+
+    /// Whether a labelled write has waited for it. Others may have followed that one, so it must be signed.
+    boolean isInTurn() {
+        return isInTurn;
+    }
+
+    /// Tells all who wait for it that it will never be signed, and returns them.
+    List<Submission> turnAway(Function<Submission, Status> status) {
+        for (Run run : runs) {
+            for (int i = 0; i < run.length; i++)
+                run.submission.answer(run.position + i, status.apply(run.submission), Reasons.OVERLOADED);
+        }
+        return runs.stream().map(run -> run.submission).toList();
     }
 
     /// Answers those of its callers who take an early certificate.

@@ -293,7 +293,7 @@ public final class Tenure implements BankChain.Listener {
 
     public void tick() {
         if (!isLive()) return;
-        outbox.running();
+        outbox.tick(writes.callers());
         if (outbox.resendIfStalled()) chain.probe();
         openIfReady();
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.

@@ -1,5 +1,6 @@
 package meridian.client.core.write;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,10 +19,18 @@ class BacklogLimitTest {
     @Test
     void anOverloadedGatewayHoldsAboutASecondOfWhatIsCertified() {
         for (long millis = 0; millis <= 5000; millis += 10) limit.certified(50, 1100 * MILLIS, millis * MILLIS);
-        assertTrue(limit.refuses(true, 0, 5000 * MILLIS));
+        assertTrue(limit.refuses(true, 16_000, 5000 * MILLIS));
 
         assertFalse(limit.refuses(false, 4500, 5000 * MILLIS));
         assertTrue(limit.refuses(false, 5500, 5000 * MILLIS));
+    }
+
+    @Test
+    void whatAStallLeavesIsNeitherRefusedNorShed() {
+        for (long millis = 0; millis <= 5000; millis += 10) limit.certified(50, 50 * MILLIS, millis * MILLIS);
+
+        assertFalse(limit.refuses(true, 10_000, 7000 * MILLIS));
+        assertEquals(0, limit.excess(10_000, 7000 * MILLIS));
     }
 
     @Test

@@ -14,6 +14,7 @@ class InboxTest {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final Inbox inbox = new Inbox(new StoppedLoop(tasks), ClientSettings.DEFAULT, () -> {});
     private int ran;
+    private int queriesRun;
     private int turnedAway;
 
     @Test
@@ -32,12 +33,43 @@ class InboxTest {
         assertEquals(5000, ran + turnedAway);
     }
 
+    @Test
+    void aStormOfQueriesNeitherFillsTheRoomOfAWriteNorHoldsItUp() {
+        for (int i = 0; i < 300_000; i++) inbox.offer(new Query());
+        inbox.offer(new Counted());
+        tasks.remove().run();
+
+        assertEquals(1, ran);
+        assertTrue(queriesRun < 100, queriesRun + " queries in one turn");
+    }
+
+    @Test
+    void aQueryOvertakesNoWrite() {
+        for (int i = 0; i < 20; i++) inbox.offer(new Counted());
+        inbox.offer(new Query());
+        while (queriesRun == 0) tasks.remove().run();
+
+        assertEquals(20, ran);
+    }
+
+    private final class Query extends Counted {
+        @Override
+        public boolean isQuery() {
+            return true;
+        }
+
+        @Override
+        public void run() {
+            queriesRun++;
+        }
+    }
+
     private void offerAndRun(int calls) {
         for (int i = 0; i < calls; i++) inbox.offer(new Counted());
         while (!tasks.isEmpty()) tasks.remove().run();
     }
 
-    private final class Counted implements Inbox.Call {
+    private class Counted implements Inbox.Call {
         @Override
         public int weight() {
             return CALL_WEIGHT;
