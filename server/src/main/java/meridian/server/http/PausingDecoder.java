@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -31,6 +32,10 @@ final class PausingDecoder extends HttpRequestDecoder {
     private boolean ended;
     private boolean discarding;
     private boolean hasDiscarded;
+
+    PausingDecoder() {
+        super(new HttpDecoderConfig().setMaxChunkSize(RequestReader.READ_BYTES));
+    }
 
     void pause() {
         paused = true;

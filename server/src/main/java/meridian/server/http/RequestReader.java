@@ -34,6 +34,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /// The most that one read brings.
     static final int READ_BYTES = 16 << 10;
 
+    /// A pause costs more than a read. With one after each, a party would spend its share of the thread on pausing.
+    private static final int BYTES_BETWEEN_PAUSES = 16 * READ_BYTES;
+
     /// What a connection may hold undecoded as part of its seat: a read, with the TLS record before it.
     private static final int FREE_HELD_BYTES = 2 * READ_BYTES;
 
@@ -65,6 +68,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private Party holder;
 
     private int heldBytes;
+    private int unpausedBytes;
     private boolean isInBody;
     private boolean isLast;
     private boolean isDraining;
@@ -104,7 +108,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
         if (isLast) return;
-        if (part instanceof HttpContent content) paceUpload(content.content().readableBytes());
+        int bytes = part instanceof HttpContent content ? content.content().readableBytes() : 0;
+        boolean isKept = current != null || !shares.isKnown(party);
         try {
             if (part.decoderResult().isFailure()) {
                 manner = Manner.LAST;
@@ -121,15 +126,24 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
             refuse(refusal);
         }
         if (part instanceof LastHttpContent) endRequest();
-        chargeTime();
+        keepPace(isKept, bytes, part instanceof LastHttpContent);
     }
 
-    /// For decoding, and for the handler as far as it ran here.
-    private void chargeTime() {
+    /// Charges for these bytes, for decoding them, and for the handler as far as it ran here.
+    private void keepPace(boolean isKept, int bytes, boolean endsRequest) {
         long now = System.nanoTime();
-        long waitNanos = party.timeOn(channel.eventLoop()).took(workingSinceNanos, now);
+        long timeNanos = party.timeOn(channel.eventLoop()).took(workingSinceNanos, now);
         workingSinceNanos = now;
-        if (pauses == 0 && !isLast) pauseFor(waitNanos);
+        TokenBucket pace = isKept ? party.uploads() : party.discards();
+        if (bytes > 0) pace.take(bytes, now);
+        long paceNanos = bytes > 0 ? pace.nanosUntilTokens(now) : 0;
+        unpausedBytes += bytes;
+        if (endsRequest || unpausedBytes >= BYTES_BETWEEN_PAUSES) {
+            unpausedBytes = 0;
+            pauseFor(Math.max(paceNanos, pauses == 0 && !isLast ? timeNanos : 0));
+        } else if (isKept) {
+            pauseFor(paceNanos);
+        }
     }
 
     /// No refusal could overtake the answers that it waits for, so a connection that its party cannot afford is ended.
@@ -220,14 +234,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (holdsBackTheNext) pauseFor(uncharged.nanosUntilTokens(System.nanoTime()));
         if (responses.outstanding() == 0) holdsBackTheNext = false;
         if (mustWait()) decoder.pause();
-    }
-
-    private void paceUpload(int bytes) {
-        if (bytes == 0) return;
-        long now = System.nanoTime();
-        TokenBucket pace = current == null && shares.isKnown(party) ? party.discards() : party.uploads();
-        pace.take(bytes, now);
-        pauseFor(pace.nanosUntilTokens(now));
     }
 
     private void pauseFor(long nanos) {
