@@ -36,6 +36,7 @@ import meridian.gateway.api.Rehearsal;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
@@ -128,7 +129,8 @@ public final class GatewayProcess implements AutoCloseable {
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
                 HostedGateway hosted = host.open(config);
-                Tenant tenant = admit(bank, hosted, directory, requireNonNull(saltKeys.get(bank)), metrics);
+                Tenant tenant =
+                        admit(bank, hosted, directory, settings.iso(), requireNonNull(saltKeys.get(bank)), metrics);
                 var own = new LinkedHashMap<Token, Caller>();
                 for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
                 api.serve(own);
@@ -184,9 +186,14 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     private Tenant admit(
-            HostedBank bank, HostedGateway hosted, DirectoryFile directory, SaltKeys saltKeys, Metrics metrics) {
+            HostedBank bank,
+            HostedGateway hosted,
+            DirectoryFile directory,
+            IsoSettings iso,
+            SaltKeys saltKeys,
+            Metrics metrics) {
         var _ = hosted.failure().thenAccept(failure::complete);
-        return new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, saltKeys, metrics);
+        return new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, iso, saltKeys, metrics);
     }
 
     private static GatewayConfig configure(

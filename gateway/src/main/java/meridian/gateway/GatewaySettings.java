@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import meridian.client.store.BackupSettings;
 import meridian.gateway.access.Grant;
+import meridian.gateway.iso.IsoSettings;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
@@ -31,7 +32,8 @@ public record GatewaySettings(
         List<HostedBank> banks,
         Duration batchTick,
         @Nullable StoreSettings backupStore,
-        Duration backupInterval) {
+        Duration backupInterval,
+        IsoSettings iso) {
     public static final String FORMAT = "meridian-gateway/2";
 
     /// It had no `tokens`, and is read as it is.
@@ -108,11 +110,11 @@ public record GatewaySettings(
     /// With the default backups.
     public GatewaySettings(
             String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks, Duration batchTick) {
-        this(name, genesis, data, http, banks, batchTick, null, BackupSettings.DEFAULT_INTERVAL);
+        this(name, genesis, data, http, banks, batchTick, null, BackupSettings.DEFAULT_INTERVAL, IsoSettings.DEFAULT);
     }
 
     public GatewaySettings withBanks(List<HostedBank> others) {
-        return new GatewaySettings(name, genesis, data, http, others, batchTick, backupStore, backupInterval);
+        return new GatewaySettings(name, genesis, data, http, others, batchTick, backupStore, backupInterval, iso);
     }
 
     /// Every path in the result is absolute.
@@ -131,7 +133,9 @@ public record GatewaySettings(
                 "banks",
                 "batch_tick_ms",
                 "backup_store",
-                "backup_interval_s");
+                "backup_interval_s",
+                IsoSettings.INSTANT_LIMIT,
+                IsoSettings.STAMP_ZONE);
         return new GatewaySettings(
                 Json.text(json, "name"),
                 file.path(json, "genesis"),
@@ -143,7 +147,8 @@ public record GatewaySettings(
                 json.has("backup_store") ? StoreSettings.fromJson(Json.child(json, "backup_store"), file) : null,
                 json.has("backup_interval_s")
                         ? Duration.ofSeconds(Json.integer(json, "backup_interval_s", 1, MAX_BACKUP_SECONDS))
-                        : BackupSettings.DEFAULT_INTERVAL);
+                        : BackupSettings.DEFAULT_INTERVAL,
+                IsoSettings.fromJson(json));
     }
 
     /// Writes the paths as they are, so relative ones must start from the folder that the file will be in.
@@ -160,6 +165,7 @@ public record GatewaySettings(
         if (!backupInterval.equals(BackupSettings.DEFAULT_INTERVAL)) {
             json.put("backup_interval_s", backupInterval.toSeconds());
         }
+        iso.addTo(json);
         return Json.toBytes(json);
     }
 }

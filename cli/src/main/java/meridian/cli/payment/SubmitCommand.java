@@ -22,10 +22,13 @@ import meridian.client.Answer;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Document.Unhandled;
+import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.json.Json;
 import meridian.protocol.roster.Roster;
+import meridian.server.process.SettingsFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -127,6 +130,17 @@ public final class SubmitCommand implements Subcommand {
         return used.isEmpty() ? cluster.genesisFile().resolveSibling(Directory.NAME) : used.getFirst();
     }
 
+    /// The shortest that any of the folder's gateways has, so that a file settles no later than its message would.
+    private static Duration instantLimitOf(Cluster cluster) {
+        return cluster.gatewayProcesses().stream()
+                .map(cluster::settingsOf)
+                .filter(Files::exists)
+                .map(file -> SettingsFile.parse(file, "bad_settings", bytes -> IsoSettings.fromJson(Json.parse(bytes))))
+                .map(IsoSettings::instantLimit)
+                .min(Duration::compareTo)
+                .orElse(Route.INSTANT_LIMIT);
+    }
+
     private PaymentFile read(Cluster cluster, KnownRoster known, Spellings spellings) throws IOException {
         if (Files.isDirectory(file)) throw new CommandFailure(file + " is a folder, not a file");
         try (var in = new BufferedInputStream(Files.newInputStream(file))) {
@@ -137,7 +151,7 @@ public final class SubmitCommand implements Subcommand {
             var translator = new Translator(
                     Directory.read(directoryOf(cluster), known.roster()),
                     new Payers(cluster.genesis(), known.roster(), KnownAgents.within(limit, cluster)),
-                    Route.INSTANT_LIMIT,
+                    instantLimitOf(cluster),
                     System.currentTimeMillis());
             return new TransferXml(document, translator, spellings);
         }

@@ -23,7 +23,6 @@ import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
-import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
@@ -164,7 +163,7 @@ final class IsoRoutes {
                 call.gateway(),
                 call.tenant().saltKeys(),
                 STARTED_MS,
-                null,
+                call.tenant().iso().stampZone(),
                 System::nanoTime,
                 call.request().thread());
     }
@@ -172,7 +171,8 @@ final class IsoRoutes {
     private static List<Payment> translate(Call call, Document document) {
         Payers payers = Settler.payersAt(call.gateway());
         Directory directory = call.tenant().directory().under(payers.roster());
-        var translator = new Translator(directory, payers, Route.INSTANT_LIMIT, System.currentTimeMillis());
+        var translator =
+                new Translator(directory, payers, call.tenant().iso().instantLimit(), System.currentTimeMillis());
         return translator.translate(document.messages());
     }
 

@@ -17,6 +17,7 @@ import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.gateway.iso.DirectoryFile;
+import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.SaltKeys;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
@@ -34,6 +35,7 @@ public final class Tenant {
     private final AtomicLongArray certificates = new AtomicLongArray(Basis.values().length);
     private final Timer writes;
     private final DirectoryFile directory;
+    private final IsoSettings iso;
     private final SaltKeys saltKeys;
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
@@ -44,9 +46,11 @@ public final class Tenant {
             Path paymentKeyFile,
             Path gatewayKeyFile,
             DirectoryFile directory,
+            IsoSettings iso,
             SaltKeys saltKeys,
             Metrics metrics) {
         this.directory = directory;
+        this.iso = iso;
         this.saltKeys = saltKeys;
         this.name = name;
         this.hosted = hosted;
@@ -117,6 +121,10 @@ public final class Tenant {
 
     DirectoryFile directory() {
         return directory;
+    }
+
+    IsoSettings iso() {
+        return iso;
     }
 
     SaltKeys saltKeys() {

@@ -40,7 +40,6 @@ final class DirectoryReader {
     private final List<Named> banks = new ArrayList<>();
     private final Map<String, Integer> bankPositions = new HashMap<>();
     private final Map<AgentKey, Agent> agents = new LinkedHashMap<>();
-    private final List<Agent> overridden = new ArrayList<>();
     private long accountCount;
     private int forms;
 
@@ -64,7 +63,6 @@ final class DirectoryReader {
                 accounts,
                 reader.banks,
                 List.copyOf(reader.agents.values()),
-                reader.overridden,
                 reader.accountCount + reader.agents.size(),
                 reader.forms,
                 unread);
@@ -155,7 +153,6 @@ final class DirectoryReader {
         var agent = new Agent(isBic, system(row), identifier, removes ? "" : bank, row.number());
         Agent earlier = agents.put(agent.key(), agent);
         if (earlier != null && !isChanges && !earlier.bank().equals(bank)) throw row.failure(TWO_MEANINGS);
-        if (earlier != null && isChanges) overridden.add(earlier);
     }
 
     private void addAccount(CsvInput.Row row, String key, AccountId target, boolean removes) {

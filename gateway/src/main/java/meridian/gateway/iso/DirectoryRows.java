@@ -13,23 +13,15 @@ import meridian.protocol.wire.Writer;
 /// The rows of one directory file. They hold banks by name, so they stay true when another bank joins.
 ///
 /// @param accounts each value is an [AccountId#key] whose bank is a position in `banks`, counted from 1; or [#REMOVED]
-/// @param overridden the agents' rows for which the file has a later one
 /// @param count how many identifiers it has rows for
 /// @param forms [#QUALIFIED] if any account's row has an agent or a qualifier, and [#anyIn] each column that has `*`
 /// @param unread says which columns were not read
 record DirectoryRows(
-        AccountSlots accounts,
-        List<Named> banks,
-        List<Agent> agents,
-        List<Agent> overridden,
-        long count,
-        int forms,
-        List<String> unread) {
+        AccountSlots accounts, List<Named> banks, List<Agent> agents, long count, int forms, List<String> unread) {
     static final long REMOVED = -1;
     static final int QUALIFIED = 1;
     static final DirectoryRows NONE = new DirectoryRows(
             new AccountSlots(MemorySegment.ofArray(new long[(int) AccountSlots.bytesFor(0) / Long.BYTES])),
-            List.of(),
             List.of(),
             List.of(),
             0,
@@ -112,7 +104,6 @@ record DirectoryRows(
     void writeRest(Writer out) {
         out.list(banks, (to, named) -> to.text(named.bank).u64(named.row))
                 .list(agents, Agent::write)
-                .list(overridden, Agent::write)
                 .u64(count)
                 .u16(forms)
                 .list(unread, Writer::text);
@@ -122,7 +113,6 @@ record DirectoryRows(
         return new DirectoryRows(
                 accounts,
                 in.list(Integer.MAX_VALUE, from -> new Named(from.text(MAX_TEXT_BYTES), from.u64())),
-                in.list(Integer.MAX_VALUE, Agent::read),
                 in.list(Integer.MAX_VALUE, Agent::read),
                 in.u64(),
                 in.u16(),

@@ -1,6 +1,7 @@
 package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
+import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
@@ -9,6 +10,7 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,26 @@ class IsoRoutingTest extends MessagesOverHttp {
         assertEquals(List.of("RJCT TM01"), send(instant(Instant.now().minusSeconds(3600))));
         assertEquals(List.of("ACSC"), send(instant(Instant.now().plusSeconds(3600))));
         assertEquals("1001.00", balance("B02-6"));
+    }
+
+    @Test
+    void aGatewayCanHaveAnotherSchemesLimit() throws Exception {
+        Path settings = ledger.settingsOf(GATEWAY);
+        String usual = Files.readString(settings);
+        String late = instant(Instant.now().minusSeconds(60)).replace("B02-6", "B02-7");
+
+        restartWith(usual.replaceFirst("\\{", "{\"instant_limit_ms\": 1800000, \"stamp_zone\": \"Europe/Berlin\","));
+        assertEquals(List.of("ACSC"), send(late));
+
+        restartWith(usual);
+        assertEquals(List.of("ACSC"), send(late));
+        assertEquals(List.of("RJCT TM01"), send(instant(Instant.now().minusSeconds(60))));
+    }
+
+    private void restartWith(String settings) throws Exception {
+        ledger.stop(GATEWAY);
+        Files.writeString(ledger.settingsOf(GATEWAY), settings);
+        ledger.start(GATEWAY);
     }
 
     private static String instant(Instant accepted) {
