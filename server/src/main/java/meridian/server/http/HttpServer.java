@@ -98,7 +98,9 @@ public final class HttpServer implements AutoCloseable {
         connections.forEach(begun::end);
         var drained = new CompletableFuture<Void>();
         // Those that were accepted last may still be on their way to their threads.
-        var _ = listener.close().addListener(_ -> lobby.whenNoneIsOpen(() -> drained.complete(null)));
+        var _ = listener.closeFuture().addListener(_ -> lobby.whenNoneIsOpen(() -> drained.complete(null)));
+        listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 0);
+        begun.closeInALull(listener, lobby::nanosSinceLastCaller);
         return drained.completeOnTimeout(null, begun.longest().toNanos(), TimeUnit.NANOSECONDS);
     }
 

@@ -22,6 +22,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     private final Set<Channel> kept = new HashSet<>();
     private final BySource<Channel> passing = new BySource<>();
     private final Set<Channel> leaving = new HashSet<>();
+    private volatile long acceptedNanos = System.nanoTime();
     private int open;
     private Runnable ifNoneIsOpen = () -> {};
 
@@ -33,6 +34,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     /// Sockets are closed on other threads, which may lag. Accepting waits for them, or the files would run out.
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
+        acceptedNanos = System.nanoTime();
         count(context.channel(), 1);
         var _ = ((Channel) accepted).closeFuture().addListener(_ -> count(context.channel(), -1));
         context.fireChannelRead(accepted);
@@ -42,6 +44,10 @@ final class Lobby extends ChannelInboundHandlerAdapter {
         open += change;
         if (listener.isOpen()) listener.config().setAutoRead(open <= maxOpen);
         if (open == 0) ifNoneIsOpen.run();
+    }
+
+    long nanosSinceLastCaller() {
+        return System.nanoTime() - acceptedNanos;
     }
 
     /// Of all the server's connections. For after the listener has closed.
