@@ -252,7 +252,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     public void voided(Certificate<Outcome> certificate, List<BatchProof> proofs) {
         LOG.log(
                 Level.ERROR,
-                "a restart ceremony has voided the answers that %s got for height %d: reconcile them"
+                "a restart ceremony has voided the answers that %s got for height %s: reconcile them"
                         .formatted(
                                 environment.bankName(), certificate.statement().height()));
         forks.keepVoided(certificate);

@@ -76,7 +76,7 @@ final class BackupRestore {
             LastBackup.in(data).write(manifest);
             LOG.log(
                     Level.INFO,
-                    "restored %d ids through height %d into %s in %d ms"
+                    "restored %s ids through height %s into %s in %s ms"
                             .formatted(
                                     manifest.summary().ids(),
                                     manifest.summary().marker().height(),

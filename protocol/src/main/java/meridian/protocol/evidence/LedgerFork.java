@@ -61,7 +61,7 @@ public record LedgerFork(
     }
 
     public String describe() {
-        return "the certificates of heights %d and %d contradict each other"
+        return "the certificates of heights %s and %s contradict each other"
                 .formatted(one.statement().height(), other.statement().height());
     }
 

@@ -123,7 +123,7 @@ final class ProofFile {
     }
 
     static String describe(Commit commit, String signers, long epoch) {
-        return "height %d (%s), certified by %s of epoch %d"
+        return "height %s (%s), certified by %s of epoch %s"
                 .formatted(commit.height(), Instant.ofEpochMilli(commit.timeMillis()), signers, epoch);
     }
 

@@ -112,7 +112,7 @@ public record Receipt(OperationProof proof, Anchor anchor, List<Handover> handov
         String terms = fields.propertyStream()
                 .map(field -> field.getKey() + " " + field.getValue().asString())
                 .collect(joining(", "));
-        return "%s %s of %s%s was %s at index %d of %s"
+        return "%s %s of %s%s was %s at index %s of %s"
                 .formatted(
                         operation().kind().label(),
                         operation().id(),

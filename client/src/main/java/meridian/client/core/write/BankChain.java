@@ -216,7 +216,7 @@ public final class BankChain {
         if (!isDoubted() || marker.height() <= height) return;
         LOG.log(
                 Level.ERROR,
-                "a restart ceremony has voided what %s was told of heights %d to %d: send those operations again"
+                "a restart ceremony has voided what %s was told of heights %s to %s: send those operations again"
                         .formatted(environment.bankName(), doubtedBelow + 1, marker.height()));
         clear();
     }
