@@ -1,8 +1,6 @@
 package meridian.client.core.write;
 
 import static meridian.client.GatewayState.OPENING;
-import static meridian.client.GatewayState.SPARE;
-import static meridian.client.GatewayState.SUPERSEDED;
 import static meridian.client.GatewayState.WRITING;
 
 import java.lang.System.Logger.Level;
@@ -26,6 +24,11 @@ import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.ProvenBatches;
 import meridian.client.core.trust.Queries;
+import meridian.client.core.write.Phase.Ended;
+import meridian.client.core.write.Phase.Following;
+import meridian.client.core.write.Phase.Opening;
+import meridian.client.core.write.Phase.Preparing;
+import meridian.client.core.write.Phase.Writing;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -87,11 +90,9 @@ public final class Tenure implements BankChain.Listener {
     private final Map<Hash, Parcel> retired = new HashMap<>();
 
     private Signer signer;
-    private GatewayState state;
+    private Phase phase;
     private Outbox outbox;
-    private @Nullable Hash opening;
-    private boolean insists;
-    private boolean sawAnotherWriter;
+
     private boolean knowsOfAnother;
 
     public Tenure(
@@ -119,11 +120,11 @@ public final class Tenure implements BankChain.Listener {
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
 
         outbox = new Outbox(environment, inbox, nodes, signer);
-        state = environment.settings().spare() ? SPARE : OPENING;
+        phase = firstPhase();
     }
 
     public GatewayState state() {
-        return state;
+        return phase.state();
     }
 
     public BankChain chain() {
@@ -139,7 +140,7 @@ public final class Tenure implements BankChain.Listener {
     }
 
     public boolean isLive() {
-        return state != GatewayState.HALTED && state != GatewayState.STOPPED;
+        return !(phase instanceof Ended);
     }
 
     public Writes writes() {
@@ -148,12 +149,16 @@ public final class Tenure implements BankChain.Listener {
 
     /// This life's, once it has been sent.
     public @Nullable Hash opening() {
-        return opening;
+        return switch (phase) {
+            case Opening sent -> sent.opening();
+            case Writing writing -> writing.opening();
+            case Preparing _, Following _, Ended _ -> null;
+        };
     }
 
     /// Whether it leaves the writing to another gateway, if there is one.
     public boolean seeksWriter() {
-        return state == SPARE || state == SUPERSEDED || (state == OPENING && opening == null && !insists);
+        return phase instanceof Following || (phase instanceof Preparing && !insists());
     }
 
     public <T> T sign(BiFunction<SigningDomain, Signer, T> signing) {
@@ -162,7 +167,7 @@ public final class Tenure implements BankChain.Listener {
 
     /// Whether the ledger has shown another gateway's work, which this one has yet to fetch.
     boolean mayBeSuperseded() {
-        return sawAnotherWriter;
+        return phase instanceof Writing writing && writing.isDoubted();
     }
 
     /// A gateway that starts first gives the nodes a moment to tell it of any restart ceremony.
@@ -177,8 +182,8 @@ public final class Tenure implements BankChain.Listener {
 
     /// Whether it writes and has had no sign of another gateway, which proves nothing.
     boolean seemsAlone() {
-        return state == WRITING
-                && !sawAnotherWriter
+        return phase instanceof Writing
+                && !mayBeSuperseded()
                 && !knowsOfAnother
                 && !environment.settings().spare();
     }
@@ -237,14 +242,14 @@ public final class Tenure implements BankChain.Listener {
 
     /// Whether [#find] knows every id on the chain up to this head.
     public boolean knowsAllUpTo(ChainHead head) {
-        return state == WRITING && (head.sequence() <= chain.length() || outbox.inFlight(head.batch()) != null);
+        return phase instanceof Writing && (head.sequence() <= chain.length() || outbox.inFlight(head.batch()) != null);
     }
 
     /// Begins a new life. A writer does so too: its opening voids that of any takeover which was given up half done.
     public void takeOver() {
         if (!isLive()) return;
-        if (state != OPENING) enter(OPENING, true);
-        insists = true;
+        if (!isOpening()) enter(new Preparing(true));
+        else phase = phase instanceof Opening sent ? new Opening(sent.opening(), true) : new Preparing(true);
         advanced();
     }
 
@@ -252,7 +257,7 @@ public final class Tenure implements BankChain.Listener {
     public boolean succeed(Hash failedOpening) {
         boolean isReady = canTakeOver() && chain.marker().head().opening().equals(failedOpening);
         if (!isReady || nodes.areMembersConnecting() || fitness.barTo(signer.key()) != null) return false;
-        if (state != OPENING) enter(OPENING, false);
+        if (!isOpening()) enter(new Preparing(false));
         open();
         return true;
     }
@@ -260,7 +265,7 @@ public final class Tenure implements BankChain.Listener {
     /// A writer has answered, and takes this gateway's calls on a new line.
     public void foundWriter() {
         if (!seeksWriter()) return;
-        if (state == OPENING) enter(SPARE, false);
+        if (isOpening()) enter(new Following(false));
         writes.readmitWaiting();
     }
 
@@ -268,27 +273,27 @@ public final class Tenure implements BankChain.Listener {
     public void useKey(Signer next) {
         if (next.key().equals(signer.key())) return;
         signer = next;
-        if (state == OPENING || state == WRITING) enter(OPENING, !seeksWriter());
+        if (isOpening() || phase instanceof Writing) enter(new Preparing(!seeksWriter()));
         if (isLive()) advanced();
     }
 
     public void end(GatewayState last) {
-        if (state == last || state == GatewayState.STOPPED) return;
-        enter(last, false);
+        if (state() == last || state() == GatewayState.STOPPED) return;
+        enter(new Ended(last));
         writes.callers().leaveAllPending(Reasons.STOPPED);
     }
 
     /// A restart ceremony has ended an epoch at this height, and may have voided any result that this life holds.
     public void restarted(long lastHeight) {
-        if (state == GatewayState.STOPPED) return;
+        if (state() == GatewayState.STOPPED) return;
         proven.clear();
         chain.restarted(lastHeight);
-        if (opening != null) enter(OPENING, state == OPENING && insists);
+        if (opening() != null) enter(new Preparing(insists()));
     }
 
     /// Starts afresh once a halt is lifted.
     public void resume() {
-        if (state == GatewayState.HALTED) enter(environment.settings().spare() ? SPARE : OPENING, false);
+        if (state() == GatewayState.HALTED) enter(firstPhase());
     }
 
     public void tick() {
@@ -298,10 +303,10 @@ public final class Tenure implements BankChain.Listener {
         openIfReady();
         // A writer's chain is usually a moment behind some certificate, and pushes are about to mend that.
         // They bring nothing that another gateway has written.
-        if (state != WRITING || outbox.oldest() == null || sawAnotherWriter) chain.catchUp();
+        if (state() != WRITING || outbox.oldest() == null || mayBeSuperseded()) chain.catchUp();
         outbox.ids().trim();
         writes.tick();
-        fitness.tick(state, chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
+        fitness.tick(state(), chain.length(), outbox.oldest() != null || chain.length() < chain.knownLength());
     }
 
     /// These members have just connected, or joined the committee.
@@ -330,7 +335,7 @@ public final class Tenure implements BankChain.Listener {
             chain.sawLength(result.sequence());
             floor.give(result.height());
             if (parcel == null) {
-                sawAnotherWriter |= state == WRITING;
+                doubt();
                 chain.probe();
             } else {
                 proven.add(parcel.batch(), proof, anchor);
@@ -343,7 +348,7 @@ public final class Tenure implements BankChain.Listener {
 
     @Override
     public boolean isOpening() {
-        return state == OPENING;
+        return state() == OPENING;
     }
 
     @Override
@@ -361,18 +366,19 @@ public final class Tenure implements BankChain.Listener {
         if (earlier != null) earlier.certified(link, writes.callers());
         chain.append(link, certificate, false, () -> {});
         boolean isOpening = link.batch().header().isOpening();
+        Hash opening = opening();
         boolean oursApplied = opening != null && outbox.inFlight(opening) == null;
         // Ours can no longer apply: an opening that names an older one, or batches whose places are taken.
         boolean isRivals = isOpening && earlier == null;
         if (opening != null && isRivals) metAnother();
-        if (opening != null && isRivals && (oursApplied || !insists)) giveWay(oursApplied ? SUPERSEDED : SPARE);
-        else if (oursApplied || (opening != null && isOpening)) enter(OPENING, true);
+        if (opening != null && isRivals && (oursApplied || !insists())) giveWay(oursApplied);
+        else if (oursApplied || (opening != null && isOpening)) enter(new Preparing(true));
     }
 
     @Override
     public void sawHead(ChainHead head) {
 
-        sawAnotherWriter |= state == WRITING && !head.opening().equals(opening);
+        if (!head.opening().equals(opening())) doubt();
     }
 
     @Override
@@ -398,19 +404,18 @@ public final class Tenure implements BankChain.Listener {
         }
         LOG.log(Level.WARNING, environment.bankName() + " rebuilds its index of ids: " + cause.getMessage());
         chain.clear();
-        if (state == WRITING || state == OPENING) enter(OPENING, state == OPENING && insists);
+        if (isOpening() || phase instanceof Writing) enter(new Preparing(insists()));
     }
 
     /// Members take a bank whose batches reach only some of them for a cheat, so it waits for those still connecting.
     private void openIfReady() {
-        if (state == OPENING && insists && opening == null && chain.isCurrent() && !nodes.areMembersConnecting())
-            open();
+        if (phase instanceof Preparing && insists() && chain.isCurrent() && !nodes.areMembersConnecting()) open();
     }
 
     private void open() {
         listener.opens();
 
-        opening = outbox.open(chain.marker().head().opening());
+        phase = new Opening(outbox.open(chain.marker().head().opening()), insists());
     }
 
     /// Moves certified batches from the outbox to the chain, in order. Their callers have been answered already.
@@ -433,32 +438,44 @@ public final class Tenure implements BankChain.Listener {
 
     private void indexed(Outbox life, Parcel parcel) {
         life.indexed(parcel);
-        if (!parcel.batch().hash().equals(opening)) return;
+        if (!parcel.batch().hash().equals(opening())) return;
         retired.clear();
 
-        state = WRITING;
+        phase = new Writing(parcel.batch().hash(), false);
         listener.stateChanged();
         writes.readmitWaiting();
     }
 
-    private void giveWay(GatewayState next) {
-        enter(next, false);
+    private void giveWay(boolean wasWriter) {
+        enter(new Following(wasWriter));
         retired.clear();
         writes.readmitWaiting();
     }
 
+    private Phase firstPhase() {
+        return environment.settings().spare() ? new Following(false) : new Preparing(false);
+    }
+
+    private boolean insists() {
+        return switch (phase) {
+            case Preparing preparing -> preparing.insists();
+            case Opening sent -> sent.insists();
+            case Writing _, Following _, Ended _ -> false;
+        };
+    }
+
+    private void doubt() {
+        if (phase instanceof Writing writing) phase = new Writing(writing.opening(), true);
+    }
+
     /// Ends the present life.
-    ///
-    /// @param insisting the next opens whether or not another gateway writes
-    private void enter(GatewayState next, boolean insisting) {
+    private void enter(Phase next) {
         listener.lifeEnded();
-        insists = insisting;
+
         retired.putAll(outbox.abandon());
         outbox = new Outbox(environment, inbox, nodes, signer);
         writes.lifeEnded();
-        sawAnotherWriter = false;
-        opening = null;
-        state = next;
+        phase = next;
         listener.stateChanged();
     }
 }
