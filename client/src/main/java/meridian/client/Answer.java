@@ -47,10 +47,6 @@ public record Answer(
 
     /// Such as `declined (insufficient_funds)`.
     public String describe() {
-        String said = reason.isEmpty() ? status.label() : status.label() + " (" + reason + ")";
-        return said
-                + appliedAt()
-                        .map(place -> ": the id was applied with other fields at " + place)
-                        .orElse("");
+        return reason.isEmpty() ? status.label() : status.label() + " (" + reason + ")";
     }
 }

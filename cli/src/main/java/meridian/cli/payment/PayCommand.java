@@ -88,7 +88,10 @@ public final class PayCommand implements Subcommand {
             if (answer.status().isCertified()) Terminal.out().println(describe(order, answer, spellings.currency()));
             if (answer.status().isCertified() && receiptFile != null) saveReceipt(gateway, order, answer, receiptFile);
             if (answer.isApplied()) return 0;
-            throw new CommandFailure(answer.describe() + ": " + advice(order, answer));
+            throw new CommandFailure(answer.describe() + ": " + advice(order, answer)
+                    + answer.appliedAt()
+                            .map(place -> ". That id was applied at " + place)
+                            .orElse(""));
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import meridian.cli.Terminal;
 import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Prints the rows of `submit`, and counts their answers.
 final class TransferTable {
+    private static final int MOST_NOTES = 100;
+
     private final AnswerTable table;
     private final Map<String, Integer> counts = new TreeMap<>();
     private final Map<Long, BitSet> appliedByHeight = new HashMap<>();
@@ -21,6 +24,7 @@ final class TransferTable {
     private final @Nullable RepeatedIds rehearsed;
     private boolean isAllCertified = true;
     private boolean isAnyOpen;
+    private int paidConflicts;
 
     TransferTable(PaymentFile transfers, boolean isDryRun, AwaitOption certificate) {
         table = new AnswerTable(certificate, "id", "from", "to", "amount");
@@ -45,6 +49,9 @@ final class TransferTable {
         if (isValid) table.rehearsed(order.id(), order.from(), order.to(), order.amount());
         else table.row(answer, order.id(), order.from(), order.to(), order.amount());
         counts.merge(isValid ? AnswerTable.VALID : answer.describe(), 1, Integer::sum);
+        if (answer.appliedAt().isPresent() && ++paidConflicts <= MOST_NOTES)
+            Terminal.note("The id " + order.id() + " was applied with other fields at "
+                    + answer.appliedAt().orElseThrow());
         isAllCertified &= answer.status().isCertified();
         isAnyOpen |= answer.status().isOpen();
     }
