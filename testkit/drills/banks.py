@@ -226,8 +226,11 @@ class Consortium:
         abandoned = set()
         blocks = {bank: json.loads((reports / f"{bank.name}.report.json").read_text()).get("certified_block") for bank in parties}
         print(f"          the honest banks end in {len(set(blocks.values()))} different blocks")
-        abandon([bank for bank, tried in zip(parties, at_once(trial, parties)) if "of both branches" in tried.stderr])
-        whole = [bank for bank in parties if bank not in abandoned]
+        refusals = {bank: tried.stderr for bank, tried in zip(parties, at_once(trial, parties))}
+        abandon([bank for bank in parties if "of both branches" in refusals[bank]])
+        # A bank whose gateway was shown another branch than its node must abandon both, so it holds neither.
+        whole = [bank for bank in parties if bank not in abandoned
+                 and not re.search(rf"another branch than \S+:[^:]* {bank.name}\b", refusals[bank])]
         chosen = statistics.mode(blocks[bank] for bank in whole)
         planner = next(bank for bank in whole if blocks[bank] == chosen)
         while (tried := trial(planner)).returncode:
@@ -235,7 +238,6 @@ class Consortium:
             named = [bank for bank in parties if re.search(rf" {bank.name}\b", refusal)]
             require("--abandon-branch" in refusal and named and abandoned.isdisjoint(named), refusal)
             abandon(named)
-            # The planner's own gateway may have been shown the other branch.
             planner = next(bank for bank in whole if blocks[bank] == chosen and bank not in abandoned)
         return sorted(parties, key=lambda bank: (bank is not planner, bank in abandoned))
 
