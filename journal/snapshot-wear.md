@@ -26,12 +26,12 @@ By arithmetic on those figures, at 3,000/s:
 |---|---|---|---|
 | After 512 blocks, as before | 8 s | 1,300 blocks | About 1.3 |
 | At each half unit of work | 21 s | 4,700 | 3.0 |
-| At each unit (chosen) | 42 s | 8,000 | 3.6 |
+| At each unit (chosen) | 41 s | 8,000 | 3.6 |
 
 The second and third differ by half the writes, and by little replay. So the count of blocks now grows with the state, to 8,000 at 15 million accounts, and stays 512 below a million.
 
 The unit alone would have let a tick pass now and then at 60,000/s, and doubled that replay. So a member also writes if the next tick would leave it over a unit and a quarter.
-From about 45,000/s it thus writes at every tick, as before.
+From about 40,000/s it thus writes at every tick, as before.
 
 **Cost.** A light load's longest replay is about 2 CPU-seconds longer than it was, and 1 longer than a burst's. A restart hashes the state when it loads it and again after the replay.
 Leaving out the first would win most of that back, but damage to a snapshot would then look like a divergence. It was not built, nor were incremental snapshots.
