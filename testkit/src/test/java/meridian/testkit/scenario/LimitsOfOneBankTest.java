@@ -18,12 +18,22 @@ import org.junit.jupiter.api.Test;
 
 /// What holds for a bank that has lost every copy of its index of ids: see docs/limits.md.
 class LimitsOfOneBankTest {
-    /// Makes 200,000 transfers take as long to read as a long history does.
-    private static final long NANOS_PER_STORED_BYTE = 5000;
 
     @Test
-    @KnownBug("waited 120000 ms")
     void aWipedGatewayWithNoBackupPaysAgainOnceItHasRebuiltAndRepeatsNothing() {
+        wipeWithReadsOf(500).run();
+    }
+
+    /// A page of the chain that takes over five seconds to read is dropped, and asked for again.
+    @Test
+    @KnownBug("waited 120000 ms")
+    void itDoesSoHoweverSlowlyTheNodesRead() {
+        Runnable rebuild = wipeWithReadsOf(10_000);
+        promise(rebuild::run);
+    }
+
+    /// Makes 200,000 transfers take as long to read as a long history does, and returns the check that follows.
+    private static Runnable wipeWithReadsOf(long nanosPerStoredByte) {
         Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
         SimBank bank = consortium.bank(0);
         Operation oldest = transferOf(bank);
@@ -33,13 +43,13 @@ class LimitsOfOneBankTest {
             consortium.awaitCertificate(bank.submit(transfers).getLast());
         }
         consortium.runFor(ofSeconds(2));
-        var slowReads = new Costs(0, 0, 0, 0, 0, NANOS_PER_STORED_BYTE, 0);
+        var slowReads = new Costs(0, 0, 0, 0, 0, nanosPerStoredByte, 0);
         consortium.nodes().forEach(node -> node.limitCores(4, slowReads));
 
         bank.gateway().wipe();
         bank.gateway().start();
 
-        promise(() -> {
+        return () -> {
             Answer again = consortium
                     .within(ofMinutes(2))
                     .awaitCertificate(bank.submit(oldest))
@@ -48,7 +58,7 @@ class LimitsOfOneBankTest {
             assertTrue(again.replayed());
             consortium.within(ofMinutes(2)).await("the rebuilt index", bank.gateway()::isServing);
             Plots.assertServes(consortium);
-        });
+        };
     }
 
     private static Operation transferOf(SimBank bank) {
