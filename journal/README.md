@@ -33,6 +33,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [admission](admission.md): What a process accepts from its peers.
 - [signing-large-values](signing-large-values.md): Signing values of any size.
 - [choosing-a-restart](choosing-a-restart.md): Numbered ballots for the restart ceremony, and why they are safe.
+- [rules-gate](rules-gate.md): The gate of an upgrade, and shutting out earlier gateways.
+- [switch-by-delay](switch-by-delay.md): A delay made of heights, and who is ready.
+- [signing-elsewhere](signing-elsewhere.md): Acts in files, shared files and linked keys.
 
 ## The ledger and its storage
 
@@ -46,6 +49,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [retention](retention.md): Dropping old blocks.
 - [sealing](sealing.md): Packing old blocks, and keeping them in an object store.
 - [state-transfer](state-transfer.md): Catching up.
+- [snapshot-wear](snapshot-wear.md): Snapshots that follow the traffic.
 
 ## Gateways and banks
 
@@ -63,6 +67,11 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [short-receipts](short-receipts.md): Receipts that do not repeat history.
 - [day-index](day-index.md): Reports from running totals and an index.
 - [bulk-commands](bulk-commands.md): A million rows from the command line.
+- [one-identity](one-identity.md): One identity for a pacs.008 transaction. It supersedes the bugs' entries on moved debtors, marks, spacings and twins.
+- [routing-by-qualifiers](routing-by-qualifiers.md): Which customer a message means.
+- [answers-by-the-call](answers-by-the-call.md): `replayed` and `refused` speak of the call. It supersedes that part of true-answers.
+- [gateways-come-and-go](gateways-come-and-go.md): A gateway hands over, and does not take back.
+- [refusing-at-the-head](refusing-at-the-head.md): Refusing an overload before reading it.
 
 ## Speed and operation
 
@@ -80,6 +89,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [crowded-restart](crowded-restart.md): A power loss on crowded machines.
 - [two-cores](two-cores.md): The demo on two cores.
 - [cheap-start](cheap-start.md): A cheaper start, in place of one that takes turns.
+- [planned-stops](planned-stops.md): A planned stop passes the turn on.
+- [ordinary-hosts](ordinary-hosts.md): Logs, names, secrets and memory on ordinary hosts.
 
 ## Testing
 
@@ -91,6 +102,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [benchmark](benchmark.md): How the benchmark checks a million transfers a second.
 - [operating-drills](operating-drills.md): What running the manual found.
 - [release-1-figures](release-1-figures.md): All that was measured on release 1.0.0.
+- [proving-the-upgrade](proving-the-upgrade.md): How a rolling upgrade is kept true.
+- [limits-and-bugs](limits-and-bugs.md): Parting the limits from the bugs, and what that uncovered.
 
 ## Bugs
 
