@@ -1,0 +1,49 @@
+# One identity for a pacs.008 transaction
+
+## The problem
+
+The ledger's key is (bank, id), and neither half followed from a transaction. The bank came from a directory that changes, and
+the id from texts that were normalised otherwise than the content. Marks, claims, waivers, pointers and searches repaired that
+afterwards, in about 2,200 lines, and copies still paid twice on a new ledger: a `TxId` under a new `MsgId`, and a UETR whose agent
+gained a sort code after a move.
+
+Now the id follows from the text, the bank from a dated register on the ledger, and `Decider` is one pure function.
+[resends.md](../docs/resends.md) has the rules. `model/identity.py` came first: 50,000 histories hold, and each of 24 weakenings
+breaks within 2,300.
+
+## Options, and what the model said
+
+| Question | Tried | Result |
+|---|---|---|
+| Does `InstgAgt` go into the id? | No. It picks the payer, and is content | A hub may add it, and the bank then finds the id used. At another bank it is another leg of the same UETR, which must pay |
+| An `InstgAgt` that names no bank | Fall back on `DbtrAgt`, as 3.0.0 did | Pays twice within 111 histories: its first entry takes the transaction from one bank to another. So it waits |
+| The id of a `TxId` with no date | No date in the id | Equal content then had two ids, with and without the date written out. Pays twice within 380. It now takes the day of `CreDtTm`, and looks at the day before |
+| The agent in the id | All its identifiers | A copy that adds one would be a new payment. It is the first, and the others are looked up. They count only for the same amount, or two agents of a bank that both count from 1 would reject each other |
+| Before the switch | Pay only for founders | Every bank with directory rows would stop. Keeping the claims would keep 1,300 lines. Reading 3.0.0's notes of what it won takes 60, and leaves only unused spellings waiting |
+| A cancel of a held transaction's id | Repeat it as a rejection | Wrong within 30 histories on a ledger of 2.0.0, which may have paid elsewhere. Only the bank that was and is the payer repeats it |
+
+## Wrong guesses, found by an independent attack
+
+The first model held, but its promise excused too much. Someone who had not written it ran stricter ones.
+
+1. To avoid any pause, a transaction with no UETR was held only if it was surely over 10 s older than the cut-over. One that was
+   stamped just before, and resent under a new `MsgId`, paid twice. Paying twice outranks a pause, so all that may be older are held.
+   The cost is a restamp of those under way, and the setting `stamp_zone`.
+2. A UETR of an agent that the bank had won was never held. With one more identifier it paid again at the winner of that spelling, and
+   the model had no payments from before the claims. Now only what is under way passes.
+3. The same bytes paid at two banks, one of whose gateways had not learnt of the cut-over. Such a gateway now pays only what is stamped
+   before a ledger time that it has proven, which every other holds. That costs up to a block, and only until the switch.
+4. For the same race within one bank, the first design put a pointer under the new id for two days and paid under the old. A cancel of
+   the pointer would have said `cancelled` of a payment. With point 3, and a look at the new id before the switch, it is not needed.
+
+## What the model does not show
+
+Its steps are atomic, and a gateway looks before it writes. Two *different* ids of one transaction can therefore both pay if the copies
+race: one that adds an identifier of its agent, or one that is restamped at the switch while the first call has not reached the
+writer. Copies with one id cannot.
+
+## A test that tested nothing
+
+The simulator and the fuzzer gave the translator `Long.MAX_VALUE` as the time. At that time every transaction counted as
+`unclear_settlement_time`, so the seeds had only ever rejected messages, and the fuzzer's check of amounts never ran. `IdentityTest`
+showed it by asking that something be paid.
