@@ -173,11 +173,17 @@ final class TransferXml implements PaymentFile {
             json.writeEndArray();
         }
         var said = new ArrayList<Extras>(rows.length);
-        List<Answer> answers = gateway.send(
-                new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray()),
-                turn,
-                wait,
-                outcomes -> InstructionJson.readExtras(outcomes, said::add));
+        List<Answer> answers;
+        try {
+            answers = gateway.send(
+                    new BankGateway.Body("/v1/pacs.008/transactions", Scope.PAY, rows.length, bytes.toByteArray()),
+                    turn,
+                    wait,
+                    outcomes -> InstructionJson.readExtras(outcomes, said::add));
+        } catch (CommandFailure refusal) {
+            if (!String.valueOf(refusal.getMessage()).contains("the only fields are")) throw refusal;
+            throw new CommandFailure(InstructionJson.OF_ANOTHER_RELEASE, refusal);
+        }
         for (int i = 0; i < rows.length; i++) extras.set(rows[i], said.get(i));
         return answers;
     }
@@ -202,7 +208,7 @@ final class TransferXml implements PaymentFile {
                         + " 'meridian propose agents' registers the directory's agents (in a sandbox add --enact),"
                         + " once the rules are of version 3";
             case BEFORE_CUT_OVER ->
-                "an earlier release may have paid it under another id or at another bank. If it was never paid,"
+                "an earlier release may have paid it under another id or at another bank. Ask the bank that had its agent then. Only if it was never paid,"
                         + " send it with a new CreDtTm and a present settlement date";
             case POSSIBLE_DUPLICATE ->
                 "it is flagged as a duplicate and has no UETR or TxId, so send it under its first MsgId";

@@ -32,6 +32,10 @@ import tools.jackson.databind.json.JsonMapper;
 /// An array of pacs.008 transactions that the caller has already put into the ledger's terms, as `submit` does
 /// with a file that is too large for one request or has several banks' payments.
 public final class InstructionJson {
+    /// Release 3.0.0 had other fields.
+    public static final String OF_ANOTHER_RELEASE =
+            "'submit' and the gateway may be of different releases, so use the gateway's, or post the file to /v1/pacs.008";
+
     private static final List<String> AGENT_FIELDS = List.of("bic", "system", "member_id", "other_scheme", "other_id");
     private static final String DEBTOR_AGENT = "agent_";
     private static final String INSTRUCTING_AGENT = "instructing_";
@@ -81,6 +85,8 @@ public final class InstructionJson {
                     throw new Invalid(413, "too_many_elements", "at most " + Orders.MAX_ELEMENTS + " elements");
                 }
                 fields.read(parser);
+                if (!fields.has("date") && fields.has("content"))
+                    throw new Invalid("missing_field", "'date' is missing; " + OF_ANOTHER_RELEASE);
                 fields.requireWellFormed();
                 instructions.add(instruction(fields, words));
             }

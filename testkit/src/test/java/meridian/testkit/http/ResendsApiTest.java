@@ -123,6 +123,8 @@ class ResendsApiTest extends MessagesOverHttp {
         String agent = ",\"agent_member_id\":\"B01\"";
         assertEquals(
                 "missing_field", post("B03", path, translated(id, "B03", "")).field("error"));
+        String ofThirdRelease = translated(id, "B01", agent).replace("\"date\":\"\",\"created\":\"\",", "");
+        assertTrue(post("B01", path, ofThirdRelease).field("message").contains("different releases"));
         assertTrue(post("B01", path, translated(id, "B01", agent)).text().contains("\"applied\""));
         assertTrue(post("B03", path, translated(id, "B03", agent)).text().contains("\"other_payer\""));
         assertEquals("1001.00", balance("B02-12"));

@@ -103,13 +103,15 @@ class HeldIdsTest extends LiveMessages {
 
     @Test
     void aFileIsNotPaidAgainOrMisreportedWhateverBecomesOfTheDirectory() throws Exception {
-        String twin = transaction(randomUUID(), "B01-5", "B02-5", "1")
+        String sent = transaction(randomUUID(), "B01-5", "B02-5", "1")
                 .replaceAll("<UETR>.*</UETR>", "")
                 .replace(member("B01"), member("SAVINGS"))
                 .replace(account("B01-5"), account("payer"))
                 .replace(account("B02-5"), account("payee"));
-        Path file = Files.writeString(dir.resolve("moved.xml"), pacs008("moved", twin, twin.replace(">1<", ">2<")));
+        String named = sent.replace(">1<", ">2<").replace("</PmtId>", "<TxId>T</TxId></PmtId>");
+        Path file = Files.writeString(dir.resolve("moved.xml"), pacs008("moved", sent, named));
         list("member,SAVINGS,B01\naccount,payer,B01-5\naccount,payee,B02-5\n");
+        cluster.run("propose agents --enact").succeeded();
         String first = cluster.run("submit", file).succeeded();
 
         for (String rows : List.of(

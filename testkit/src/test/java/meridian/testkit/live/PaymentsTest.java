@@ -200,22 +200,20 @@ class PaymentsTest {
     }
 
     @Test
-    void aTwinOfAnotherBankIsNotPaidAgainInAnotherPlace(@TempDir Path dir) throws Exception {
+    void twinsAreRejectedAtEachOfTheirBanks(@TempDir Path dir) throws Exception {
         String first = IsoDocuments.transaction(UUID.randomUUID(), "B06-14", "B06-15", "1")
                 .replaceAll("<UETR>.*</UETR>", "");
         String second = first.replace("B06", "B07");
         Path file = dir.resolve("twins.xml");
         Path report = dir.resolve("report.xml");
-        for (int resend = 0; resend < 2; resend++) {
-            Files.writeString(file, IsoDocuments.pacs008("twins", first, second));
-            cluster.run("submit", file, "--report", report).succeeded();
-            assertEquals(List.of("ACSC", "ACSC"), IsoDocuments.statuses(Files.readString(report)));
-            Files.writeString(file, IsoDocuments.pacs008("twins", second, first));
-            cluster.run("submit", file, "--report", report).failedWith("conflict");
+        for (String message :
+                List.of(IsoDocuments.pacs008("twins", first, second), IsoDocuments.pacs008("twins", second, first))) {
+            Files.writeString(file, message);
+            cluster.run("submit", file, "--report", report).failedWith("2 invalid (identifiers_not_unique)");
             assertEquals(List.of("RJCT AM05", "RJCT AM05"), IsoDocuments.statuses(Files.readString(report)));
         }
-        assertEquals("99999.00", cluster.balance("B06-14"));
-        assertEquals("99999.00", cluster.balance("B07-14"));
+        assertEquals("100000.00", cluster.balance("B06-14"));
+        assertEquals("100000.00", cluster.balance("B07-14"));
     }
 
     @Test
