@@ -133,7 +133,8 @@ final class TransferXml implements PaymentFile {
     private Decision rehearsed(int row) {
         Payment payment = payments.get(row);
         int bank = payment.bankToAsk();
-        return new Decider(payers, bank, Rejecting.PERMANENT, Past.ASSUMED).decide(payment.instructionAt(bank));
+        Instruction sent = bank < 0 ? payment.instructionAt(bank) : payment.instructionToSend();
+        return new Decider(payers, bank, Rejecting.PERMANENT, Past.ASSUMED).decide(sent);
     }
 
     @Override
@@ -162,14 +163,14 @@ final class TransferXml implements PaymentFile {
         return false;
     }
 
-    /// The gateway finds out for itself whether its bank is the payer, by a register that may be newer.
     @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             json.writeStartArray();
             for (int row : rows)
-                InstructionJson.write(json, payments.get(row).instruction(), spellings::format, spellings.decimals());
+                InstructionJson.write(
+                        json, payments.get(row).instructionToSend(), spellings::format, spellings.decimals());
             json.writeEndArray();
         }
         var said = new ArrayList<Extras>(rows.length);

@@ -91,7 +91,8 @@ public enum Obstacle {
         return this == FOREIGN_ACCOUNT
                 || this == OTHER_PAYER
                 || this == AGENT_NOT_REGISTERED
-                || this == UNKNOWN_PAYER_BANK;
+                || this == UNKNOWN_PAYER_BANK
+                || this == BEFORE_CUT_OVER;
     }
 
     /// Whether a cancel with this reason says nothing of the transaction that it seals.

@@ -32,6 +32,13 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return view.cutOver() == null || !view.cutOver().isNone();
     }
 
+    /// As far as that can be told without knowing the sender's zone.
+    boolean mayPredateCutOver(Identity identity) {
+        return isUpgraded()
+                && (view.cutOver() == null
+                        || Age.of(identity, null).mayBeOlderThan(view.cutOver().timeMillis()));
+    }
+
     /// Negative if there is none. An `InstgAgt` that names no bank is not passed over, since its first entry could
     /// then take the transaction from the bank that has paid it.
     int bankOf(Identity identity) {

@@ -5,11 +5,27 @@ import meridian.gateway.iso.Message.Transaction;
 /// A transaction as it was written, and in this ledger's terms as far as it has any.
 ///
 /// @param payerBank see [Payers#bankOf]. Negative if there is none
-/// @param listedBank where the directory has it, which is where an earlier release may have paid it. Likewise
+/// @param listedBank where the directory has the agent that pays. Likewise
+/// @param formerBank another than the payer at which an earlier release may have paid it. Likewise
 public record Payment(
-        Message message, Transaction transaction, int payerBank, int listedBank, Instruction instruction) {
-    /// The bank that is likeliest to have a word on it, or a negative number.
+        Message message,
+        Transaction transaction,
+        int payerBank,
+        int listedBank,
+        int formerBank,
+        Instruction instruction) {
+    /// The bank that is likeliest to have a word on it, or a negative number. The payer holds what another may have
+    /// paid.
     public int bankToAsk() {
+        return formerBank >= 0 ? formerBank : bankOfAccounts();
+    }
+
+    /// What to send to [#bankToAsk], whose gateway finds out for itself whether it is the payer.
+    public Instruction instructionToSend() {
+        return formerBank >= 0 ? instruction.with(null, instruction.to(), Obstacle.BEFORE_CUT_OVER) : instruction;
+    }
+
+    private int bankOfAccounts() {
         return payerBank >= 0 ? payerBank : listedBank;
     }
 
@@ -17,9 +33,9 @@ public record Payment(
     public Instruction instructionAt(int bank) {
         if (payerBank >= 0 && payerBank == bank) return instruction;
         Obstacle why = Obstacle.FOREIGN_ACCOUNT;
-        if (bankToAsk() < 0) why = Obstacle.UNKNOWN_PAYER_BANK;
+        if (bankOfAccounts() < 0) why = Obstacle.UNKNOWN_PAYER_BANK;
         else if (listedBank == bank) why = payerBank < 0 ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.OTHER_PAYER;
-        return bankToAsk() == bank
+        return bankOfAccounts() == bank
                 ? instruction.with(instruction.from(), instruction.to(), why)
                 : instruction.with(null, null, why);
     }

@@ -53,8 +53,11 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
 
     private Payment translate(Message message, Transaction transaction, Twins twins, Router router) {
         Route route = transaction.route();
-        int listedBank =
-                listedBankOf(route, new Router(directory, payers.genesis().currency()));
+        var byRows = new Router(directory, payers.genesis().currency());
+        int debtorsBank = debtorsBankOf(route, byRows);
+        int instructing =
+                route.payerAgent().equals(route.debtor().agent()) ? debtorsBank : byRows.bankOf(route.payerAgent());
+        int listedBank = instructing >= 0 ? instructing : debtorsBank;
         int payerBank = payers.hasSwitched() ? payers.bankOf(transaction.identity()) : listedBank;
         Router.Routed routed = router.route(route, payerBank >= 0 ? payerBank : listedBank);
         Period period = route.limit(transaction.period(), instantLimit);
@@ -76,14 +79,16 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
                 amount,
                 period.untilMs(),
                 obstacle);
-        return new Payment(message, transaction, payerBank, listedBank, instruction);
+        boolean wasAnothers =
+                payerBank >= 0 && payerBank != debtorsBank && payers.mayPredateCutOver(transaction.identity());
+        return new Payment(
+                message, transaction, payerBank, listedBank, wasAnothers ? debtorsBank : Payers.NONE, instruction);
     }
 
-    /// Earlier releases passed over `InstgAgt`, and a BIC that is not listed.
-    private static int listedBankOf(Route route, Router router) {
-        int bank = router.bankOf(route.payerAgent());
+    /// Where earlier releases paid. They passed over `InstgAgt`, and a BIC that is not listed.
+    private static int debtorsBankOf(Route route, Router router) {
         Agent debtor = route.debtor().agent();
-        if (bank < 0) bank = router.bankOf(debtor);
+        int bank = router.bankOf(debtor);
         if (bank >= 0 || router.bankOf(new Agent(debtor.bic(), "", "")) >= 0) return bank;
         return router.bankOf(new Agent("", debtor.system(), debtor.memberId(), debtor.otherScheme(), debtor.otherId()));
     }

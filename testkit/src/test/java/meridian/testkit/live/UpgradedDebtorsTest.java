@@ -7,6 +7,7 @@ import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,6 +30,10 @@ class UpgradedDebtorsTest extends LiveMessages {
         String before = cluster.balance("B04-1");
         String paidByB01 = message(CompatibilityTest.PAID);
         assertEquals(List.of("PDNG agent_not_registered"), statusesWithReasons(reportOn(paidByB01)));
+        // That release went by DbtrAgt alone, so only that bank can have paid it.
+        String instructed = pacs008("instructed", transaction(CompatibilityTest.PAID, "B01-1", "B02-2", "1250"))
+                .replace("<Dbtr/>", "<InstgAgt><FinInstnId>" + member("B03") + "</FinInstnId></InstgAgt><Dbtr/>");
+        assertTrue(reportOn(instructed).contains("has already applied at"));
 
         cluster.run("propose rules 3 --enact").succeeded();
         LiveCluster.eventually(
@@ -38,6 +43,7 @@ class UpgradedDebtorsTest extends LiveMessages {
         assertEquals(List.of("PDNG before_cut_over"), statusesWithReasons(reportOn(paidByB01)));
         cluster.run("cancel B04", CompatibilityTest.PAID).succeeded();
         assertEquals(List.of("PDNG before_cut_over"), statusesWithReasons(reportOn(paidByB01)));
+        assertTrue(reportOn(instructed).contains("has already applied at"));
         assertEquals(before, cluster.balance("B04-1"));
 
         String fresh = message(randomUUID())
