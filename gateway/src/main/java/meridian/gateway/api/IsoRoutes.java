@@ -154,6 +154,8 @@ final class IsoRoutes {
                                     i -> settlements.get(i).answer().status(),
                                     i -> settlements.get(i).answer().basis(),
                                     startNanos);
+                    if (!settlements.isEmpty())
+                        call.noteReason(settlements.getLast().answer().reason());
                     return render.apply(settlements);
                 });
     }

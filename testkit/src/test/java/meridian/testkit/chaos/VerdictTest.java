@@ -222,7 +222,7 @@ class VerdictTest {
     }
 
     @Test
-    void aLaterTwinThatIsPaidUnderAnotherMessagesFirstIdIsFound() throws IOException {
+    void aTwinThatIsPaidUnderARejectedIdIsFound() throws IOException {
         run.payOrder(40);
         run.report(Wording.NO_CREDITOR, "RJCT", "AC03", "39/0", Wording.NO_CREDITOR);
         run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.OTHER_TEXT, Wording.PLAIN);
@@ -243,11 +243,19 @@ class VerdictTest {
     }
 
     @Test
-    void aPaidTransactionInAnotherRowIsNamedAsADuplicate() throws IOException {
+    void aTwinOnlyRepeatsWhatItGotAlone() throws IOException {
         run.payOrder(40);
-        run.report(Wording.NO_CREDITOR, "RJCT", "AC03", "39/0", Wording.NO_CREDITOR, Wording.PLAIN);
-        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.NO_CREDITOR, Wording.PLAIN);
-        run.report(Wording.PLAIN, "RJCT", "AM05", "", Wording.PLAIN);
+        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.OTHER_TEXT, Wording.PLAIN);
+        run.report(Wording.OTHER_TEXT, "RJCT", "AM05", "", Wording.OTHER_TEXT, Wording.PLAIN);
+        assertBreaks(Promise.STATUS_TRUE);
+        run.report(Wording.PLAIN, "ACSC", "", "40/0", Wording.PLAIN);
+        assertBreaks();
+    }
+
+    @Test
+    void anIdThatTwinsUsedUpNamesAllAsDuplicates() throws IOException {
+        run.report(Wording.PLAIN, "RJCT", "AM05", "39/0", Wording.NO_CREDITOR, Wording.PLAIN);
+        run.report(Wording.OTHER_TEXT, "RJCT", "AM05", "", Wording.OTHER_TEXT);
         assertBreaks();
         run.report(Wording.PLAIN, "RJCT", "DS02", "", Wording.PLAIN);
         assertBreaks(Promise.STATUS_TRUE);

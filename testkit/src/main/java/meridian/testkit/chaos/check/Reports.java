@@ -59,61 +59,43 @@ final class Reports {
         Set<String> places = settled.stream().map(Report::place).collect(Collectors.toSet());
         if (!paid.containsAll(places)) return "ACSC without a payment";
         if (!places.containsAll(paid)) return "a payment without ACSC";
-        for (Report one : settled) {
-            if (isFlawed(one.wording())) return "ACSC for what cannot be paid";
-            for (Report other : told) {
-                String flaw = flawBetween(one, other);
-                if (!flaw.isEmpty()) return flaw;
-            }
-        }
+        if (paid.size() > 1) return "one id paid twice";
+        if (settled.stream().anyMatch(one -> isFlawed(one.wording()))) return "ACSC for what cannot be paid";
         return flawInOwners(told);
     }
 
-    /// An id holds one content, whether it was paid or rejected. So one content at most gets anything but `AM05`
-    /// under it, and always the same. Without a UETR the content is the whole message, and only the message that
-    /// holds the first row's id is paid.
+    /// An order has one id, which holds one wording, paid or rejected, or else the rejection of twins. So at most one
+    /// wording gets anything but `AM05`, and always the same. A twin only repeats what it got alone.
     private static String flawInOwners(List<Report> told) {
         List<Report> owners =
                 told.stream().filter(report -> !report.code().equals("AM05")).toList();
-        if (!told.isEmpty() && owners.stream().noneMatch(owner -> idOf(owner) == 0)) return "a duplicate of nothing";
-        for (Report owner : owners) {
-            for (Report other : told) {
-                boolean isSame = owner.hasUetr()
-                        ? owner.wording() == other.wording()
-                        : owner.message().equals(other.message());
-                if (idOf(owner) == 0 && !isSame && isSettled(other)) return "paid under another's id";
-                if (idOf(owner) != idOf(other)) continue;
-                if (isSame && !statusOf(owner).equals(statusOf(other))) return "a resend with another status";
-                if (!isSame && !other.code().equals("AM05")) return "a duplicate that is not named";
+        List<Report> heldByTwins = told.stream()
+                .filter(report ->
+                        report.code().equals("AM05") && !report.place().isEmpty())
+                .toList();
+        if (owners.isEmpty()) {
+            if (heldByTwins.stream().map(Report::place).distinct().count() > 1) return "one id rejected twice";
+            return told.isEmpty() || heldByTwins.stream().anyMatch(Reports::isTwin) ? "" : "a duplicate of nothing";
+        }
+        if (!heldByTwins.isEmpty()) return "an id that twins used up has another status";
+        if (owners.stream().allMatch(Reports::isTwin)) return "a twin that is not named as a duplicate";
+        Report owner = owners.getFirst();
+        for (Report other : told) {
+            if (owner.wording() != other.wording()) {
+                if (!other.code().equals("AM05")) return "a duplicate that is not named";
+            } else if (!statusOf(owner).equals(statusOf(other))) {
+                return "a resend with another status";
             }
         }
         return "";
     }
 
-    private static int idOf(Report report) {
-        return report.hasUetr() ? 0 : rowOf(report);
+    private static boolean isTwin(Report report) {
+        return !report.hasUetr() && report.message().size() > 1;
     }
 
     private static String statusOf(Report report) {
         return String.join(" ", report.status(), report.code(), report.place());
-    }
-
-    /// Whatever else comes under a paid id is named as a duplicate. Without a UETR an id belongs to a place in the
-    /// message.
-    private static String flawBetween(Report settled, Report other) {
-        boolean isSame = settled.wording() == other.wording();
-        if (isSettled(other)) {
-            if (isSame == settled.place().equals(other.place())) return "";
-            return isSame ? "one transaction paid twice" : "one payment for two transactions";
-        }
-        if (isSame && (settled.hasUetr() || settled.message().equals(other.message()))) return "both ACSC and RJCT";
-        if (other.code().equals("AM05")) return "";
-        if (settled.hasUetr() || rowOf(settled) == rowOf(other)) return "a duplicate that is not named";
-        return isSame ? "both ACSC and RJCT" : "";
-    }
-
-    private static int rowOf(Report report) {
-        return report.message().indexOf(report.wording());
     }
 
     private static boolean isFlawed(Wording wording) {

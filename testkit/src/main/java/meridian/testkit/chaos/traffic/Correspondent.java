@@ -3,11 +3,15 @@ package meridian.testkit.chaos.traffic;
 import static meridian.testkit.chaos.traffic.Elements.text;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import meridian.protocol.genesis.NewForms;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Event.Wording;
 import meridian.testkit.chaos.history.Plan;
@@ -27,6 +31,7 @@ final class Correspondent {
     private final long from;
     private final long to;
     private final String uetr;
+    private final LocalDate today = LocalDate.now(ZoneOffset.UTC);
 
     /// @param order counts from 1, and is its amount in minor units
     Correspondent(Teller teller, Crew crew, int order, SplittableRandom dice) {
@@ -43,7 +48,9 @@ final class Correspondent {
         for (int i = 0; i < MESSAGES_PER_ORDER; i++) {
             var wordings = new ArrayList<>(List.of(dice.nextBoolean() ? Wording.PLAIN : any(dice)));
             Wording second = any(dice);
-            if (dice.nextInt(4) == 0 && !wordings.contains(second)) wordings.add(dice.nextInt(2), second);
+            // Twins get no final status before the switch.
+            if (dice.nextInt(4) == 0 && !wordings.contains(second) && (isNewLedger() || !uetr.isEmpty()))
+                wordings.add(dice.nextInt(2), second);
             int delayMillis = dice.nextBoolean() ? 0 : dice.nextInt(MAX_DELAY_MILLIS);
             SplittableRandom own = dice.split();
             crew.start(() -> {
@@ -57,7 +64,9 @@ final class Correspondent {
     private boolean send(List<Wording> wordings, SplittableRandom dice) throws InterruptedException {
         String transactions = wordings.stream().map(this::transaction).collect(Collectors.joining());
         String id = Long.toHexString(teller.plan().header().tag()) + "-" + order;
-        Reply reply = teller.api().attempt(dice).post("/v1/pacs.008", Pacs.envelope(id, wordings.size(), transactions));
+        String message = Pacs.envelope(id, wordings.size(), transactions)
+                .replace("</MsgId>", "</MsgId><CreDtTm>" + Instant.now() + "</CreDtTm>");
+        Reply reply = teller.api().attempt(dice).post("/v1/pacs.008", message);
         if (reply.code() != 200) return false;
         List<String> reports = Pacs.transactionsIn(reply.text());
         teller.recorder().expect(Promise.STATUS_TRUE, "statuses of " + id, "" + wordings.size(), "" + reports.size());
@@ -85,17 +94,27 @@ final class Correspondent {
         Plan plan = teller.plan();
         return """
             <CdtTrfTxInf><PmtId><EndToEndId>RENT</EndToEndId>%s</PmtId>
-            <IntrBkSttlmAmt Ccy="%s">%s</IntrBkSttlmAmt><IntrBkSttlmDt>2025-%s-01</IntrBkSttlmDt>
+            <IntrBkSttlmAmt Ccy="%s">%s</IntrBkSttlmAmt><IntrBkSttlmDt>%s</IntrBkSttlmDt>
             <Dbtr><Nm>%s</Nm></Dbtr>%s%s<RmtInf><Ustrd>Invoice %d</Ustrd></RmtInf></CdtTrfTxInf>
             """.formatted(
                 uetr,
                 wording == Wording.OTHER_CURRENCY ? "XTS" : plan.header().currency(),
                 teller.amount(order),
-                wording == Wording.OTHER_DATE ? "02" : "01",
+                dateOf(wording),
                 wording == Wording.OTHER_DEBTOR ? "Second Ltd" : "First Ltd",
                 Pacs.party("Dbtr", plan.spell(from)),
                 wording == Wording.NO_CREDITOR ? "" : Pacs.party("Cdtr", plan.spell(to)),
                 wording == Wording.OTHER_TEXT ? 2 : 1);
+    }
+
+    /// An upgraded ledger holds back what is dated before its cut-over.
+    private String dateOf(Wording wording) {
+        if (isNewLedger()) return wording == Wording.OTHER_DATE ? "2025-02-01" : "2025-01-01";
+        return today + (wording == Wording.OTHER_DATE ? "Z" : "");
+    }
+
+    private boolean isNewLedger() {
+        return NewForms.holdUnder(teller.genesis().rulesVersion());
     }
 
     private static Wording any(SplittableRandom dice) {
