@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.node.HeapLabel;
 import meridian.transport.process.StartupException;
@@ -45,7 +46,8 @@ final class JavaCommand {
         String variable = isGateway ? "MERIDIAN_GATEWAY_OPTS" : "MERIDIAN_NODE_OPTS";
         OwnFlags own = OwnFlags.in(variable);
         // A sandbox's heaps together may exceed its machine, since they grow only with the state.
-        if ((isSupervised || neighbours == 1) && !own.limitsTheHeap()) flags.requireMemory(process.name());
+        if ((isSupervised || neighbours == 1) && !own.limitsTheHeap())
+            flags.requireMemory(process.name()).ifPresent(Terminal::note);
         var ours = new ArrayList<>(flags.list());
         StartupCache.ofThisBuild().ifPresent(cache -> ours.addAll(cache.flags(flags.hashesOnVectors())));
 

@@ -2,6 +2,7 @@ package meridian.cli.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import meridian.cli.CommandFailure;
 
@@ -83,16 +84,23 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
         return flags;
     }
 
-    /// Fails unless the host's memory can hold the heap that this process may come to need. A node that is killed for
-    /// want of memory would be so at every start, since the state is certified.
-    void requireMemory(String process) {
-        if (roomForHeap(machine.memoryMebibytes()) >= leastMebibytes()) return;
-        long limit = LongStream.iterate(0, mebibytes -> mebibytes + 128)
-                .filter(mebibytes -> roomForHeap(mebibytes) >= leastMebibytes())
+    /// Fails unless the host's memory can hold the ledger as it was founded. Returns a warning if it cannot hold all
+    /// that the banks may add: such a node runs, with a heap that grows only as it must.
+    Optional<String> requireMemory(String process) {
+        long room = roomForHeap(machine.memoryMebibytes());
+        if (room >= leastMebibytes()) return Optional.empty();
+        String need = process + " needs " + limitFor(leastMebibytes()) + " MiB of memory for a heap of "
+                + leastMebibytes() + ", and this host or container allows " + machine.memoryMebibytes();
+        if (kind == ProcessKind.GATEWAY || room < 256 + stateMebibytes() * 4)
+            throw new CommandFailure("memory_too_small: " + need);
+        return Optional.of("If the banks grow the state as far as they may, " + need);
+    }
+
+    private long limitFor(long heapMebibytes) {
+        return LongStream.iterate(0, mebibytes -> mebibytes + 128)
+                .filter(mebibytes -> roomForHeap(mebibytes) >= heapMebibytes)
                 .findFirst()
                 .orElseThrow();
-        throw new CommandFailure("memory_too_small: " + process + " needs " + limit + " MiB of memory for a heap of "
-                + leastMebibytes() + ", and this host or container allows " + machine.memoryMebibytes());
     }
 
     /// The rest is for the JVM itself and the sockets' buffers, and at a gateway for its indexes too.

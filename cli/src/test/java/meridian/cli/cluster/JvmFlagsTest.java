@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import meridian.cli.CommandFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,21 +28,37 @@ class JvmFlagsTest {
     }
 
     @Test
-    void aHeapLeavesRoomWithinTheMemoryLimitOrTheStartIsRefused() {
+    void aHeapLeavesRoomWithinTheMemoryLimitOrTheOperatorIsTold() {
         for (ProcessKind kind : ProcessKind.values()) {
             for (int cores : List.of(1, 2, 4, 16)) {
                 for (long limit = 256; limit <= 8192; limit += 256) {
                     JvmFlags flags = flags(kind, cores, limit, 1);
-                    if (limit < (kind == ProcessKind.GATEWAY ? 384 : 3328)) {
+                    if (limit < (kind == ProcessKind.GATEWAY ? 384 : 2560)) {
                         assertThrows(CommandFailure.class, () -> flags.requireMemory("it"));
                         continue;
                     }
-                    flags.requireMemory("it");
+                    if (kind != ProcessKind.GATEWAY && limit < 3328) {
+                        assertTrue(flags.requireMemory("it").orElseThrow().contains("needs 3328 MiB"));
+                        assertTrue(size("-Xms", flags) <= limit / 2, flags.toString());
+                        continue;
+                    }
+                    assertEquals(Optional.empty(), flags.requireMemory("it"));
                     assertTrue(size("-Xms", flags) <= size("-Xmx", flags), flags.toString());
                     assertTrue(size("-Xmx", flags) <= limit - 256, flags.toString());
                     assertTrue(kind == ProcessKind.GATEWAY || size("-Xmx", flags) > NEEDED_MEBIBYTES);
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1024, 2048})
+    void aSmallLedgerRunsInLessMemoryThanItsBoundWouldTake(long limit) {
+        for (int cores : List.of(1, 2, 4, 16)) {
+            var flags = new JvmFlags(ProcessKind.CORE, 100_000, 1700, new Machine(cores, limit), 1);
+            assertTrue(flags.requireMemory("it").orElseThrow().contains("needs 2304 MiB"));
+            assertTrue(size("-Xms", flags) <= 300, flags.toString());
+            assertTrue(size("-Xmx", flags) > 1700, "the node would refuse this heap");
         }
     }
 
