@@ -72,6 +72,7 @@ class ThirdReleaseTest {
             try (var live = LiveCluster.reopen(cluster.dir())) {
                 switchRules(live);
                 assertNothingPaysAgain(live);
+                assertNoAlteredCopyPays(live);
                 assertEquals("applied", pay(live, PAID).text("status"));
                 assertEquals("97500.00", live.balance("B01-1"));
             }
@@ -116,6 +117,7 @@ class ThirdReleaseTest {
             live.run("up").succeeded();
             assertEveryAnswerStands(live, dir);
             assertNothingPaysAgain(live);
+            assertNoAlteredCopyPays(live);
             live.run("down").succeeded();
             assertTrue(live.run("audit --node core-2").succeeded().contains("are sound"));
         }
@@ -157,6 +159,17 @@ class ThirdReleaseTest {
         assertEquals(PAYEES_BALANCE, live.balance(PAYEE));
     }
 
+    /// A hub gives a message another `MsgId`, and a relay tidies its spaces. With neither a UETR nor a `TxId`, the
+    /// `MsgId` is part of the id.
+    private void assertNoAlteredCopyPays(LiveCluster live) throws Exception {
+        for (Path message : messages()) {
+            String copy = Files.readString(message).replace("  ", " ");
+            if (copy.contains("<UETR>") || copy.contains("<TxId>")) copy = copy.replace("<MsgId>", "<MsgId>hub-");
+            reportOn(live, message, copy);
+        }
+        assertEquals(PAYEES_BALANCE, live.balance(PAYEE));
+    }
+
     private List<Path> messages() throws IOException {
         try (var files = Files.list(dir.resolve("messages"))) {
             List<Path> messages = files.filter(file -> !file.toString().endsWith(".report.xml"))
@@ -175,7 +188,9 @@ class ThirdReleaseTest {
         try (var http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             var reply = http.send(request.POST(BodyPublishers.ofString(message)).build(), BodyHandlers.ofString());
-            assertEquals(200, reply.statusCode(), file + ": " + reply.body());
+            // A copy that the bank does not recognise is refused whole, once its agent has moved away.
+            assertTrue(
+                    reply.statusCode() == 200 || reply.body().contains("foreign_account"), file + ": " + reply.body());
             return reply.body();
         }
     }
