@@ -18,8 +18,11 @@ public final class FileKinds {
             "cluster/NODE/data/signing/journal/spare-#.log",
             "cluster/NODE/data/signing/journal/spare-from-#.log",
             "cluster/NODE/data/evidence/#.votes",
+            "cluster/NODE/data/lineage/unproved",
             "cluster/NODE/data/snapshots/audited",
+            "cluster/NODE/data/snapshots/fetching",
             "cluster/NODE/data/snapshots/writing",
+            "cluster/gateway-#/data/B#/backing-up/*",
             "cluster/gateway-#/log",
             "cluster/gateway-#/pid");
 
@@ -38,10 +41,12 @@ public final class FileKinds {
         return kinds;
     }
 
-    /// The number of a folder's format stays, and the files of a RocksDB are its own affair.
+    /// A node's backup is a copy of its data. The number of a folder's format stays, and the files of a RocksDB are its
+    /// own affair.
     private static String kindOf(String path) {
-        return path.replaceAll("(core|standby|watcher)-[0-9]+", "NODE")
-                .replaceAll("(/index|/days\\.[^/]+|/manifests)/.*", "$1/*")
+        return path.replaceFirst("^node/", "cluster/NODE/data/")
+                .replaceAll("(core|standby|watcher)-[0-9]+", "NODE")
+                .replaceAll("(/index|/days\\.[^/]+|/manifests|/backing-up)/.*", "$1/*")
                 .replaceAll("[0-9a-f]{16,}|(?<!format-|days\\.|day-ends\\.)[0-9]+", "#")
                 .replaceAll("#(-#)+", "#");
     }
