@@ -95,7 +95,7 @@ class Door:
         code, answer = self.ask("POST", f"{path}?timeout_ms={timeout_ms}", body)
         if code == 200:
             return call.read(answer)
-        return [Status("invalid" if 400 <= code < 429 else "unanswered", "", "", f"{code} {answer[:200]!r}")] * len(call.payments)
+        return [Status("invalid" if 400 <= code < 429 and code != 408 else "unanswered", "", "", f"{code} {answer[:200]!r}")] * len(call.payments)
 
 
 @dataclass(frozen=True)
