@@ -94,6 +94,8 @@ record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry>
             return switch (e.getCause()) {
                 case ClusterHttp.Unanswered lost ->
                     none(lost.getCause() instanceof HttpTimeoutException ? Status.TIMED_OUT : Status.FAILED);
+                // It did nothing, and says nothing of an earlier attempt.
+                case ClusterHttp.Overloaded _ -> none(Status.UNKNOWN);
                 case CommandFailure _ -> none(Status.FAILED);
                 case null, default -> throw new IllegalStateException(e);
             };
