@@ -5,6 +5,7 @@ import static meridian.testkit.catchup.Stories.busy;
 import static meridian.testkit.catchup.Stories.held;
 import static meridian.testkit.catchup.Stories.plan;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /// What holds when nobody has some old blocks any more: see docs/limits.md.
 class NoArchiveLeftTest {
     @Test
-    void theReceiptIsUnavailableAndItsIdStillReplays() {
+    void theReceiptIsUnavailableAndItsIdIsNeverPaidAgain() {
         Consortium consortium = busy(plan(1).cores(4).standbys(3).watchers(0));
         SimBank bank = consortium.bank(0);
         Payment old = consortium.awaitCertificate(bank.account(0).pay(bank.account(1), 1));
@@ -57,6 +58,13 @@ class NoArchiveLeftTest {
         Payment again = consortium.awaitCertificate(bank.submit(old.operation()));
         assertEquals(old.answer().height(), again.answer().height());
         assertTrue(again.answer().replayed());
+
+        bank.gateway().wipe();
+        bank.gateway().start();
+        Payment unknowable = bank.submit(old.operation());
+        consortium.runFor(ofSeconds(20));
+        assertFalse(unknowable.isAnswered() && unknowable.status().isCertified());
+        assertFalse(bank.gateway().isServing());
     }
 
     private static void retain(Consortium consortium, SimNode node, Retention retention) {

@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import meridian.protocol.roster.Role;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
@@ -63,7 +65,10 @@ class LimitsOfOrderingTest {
 
         members.subList(3, 7).forEach(Host::start);
         consortium.node("standby-1").start();
+        Payment waiting = consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
         consortium.runFor(Plots.PROMISED);
+        assertFalse(waiting.isAnswered() && waiting.status().isCertified(), "one committee's quorum was enough");
+
         members.get(2).start();
 
         Plots.assertServes(consortium);
