@@ -20,6 +20,11 @@ One with neither costs one hash for a lookup, as before.
 "Anything" keeps every old directory working, and keeps the bug: the second customer is the one that nobody listed. "Nothing" stops every bank that sends a sort code.
 The rule is between them: a row may leave out what cannot tell customers apart, which is the bank's only BIC, its only member id, `BBAN` and `CACC`. `*` is the bank's own word that the rest does not matter.
 
+One public sample gives `SchmeNm` `ACCOUNT_ID`, and so waits beside a bare row. Letting an empty `scheme` or `account_type` fit anything would pay it, but nothing tells that label from
+a customer's or a telephone number that equals another's account. It takes one `*` in the row, and a wrong credit cannot be taken back.
+
+A move must not change what a bare row fits. A member id that moved to a bank with none became its only one, and paid that bank's own customer of the same number. So did the one that stayed behind.
+
 The first idea was to reject what fits no row. But a row that only lacks a qualifier is usually right, and a rejection is final, so an upgrade would have used up good payments' ids.
 Those wait instead, as `ambiguous_payee` or `ambiguous_payer`.
 
@@ -33,7 +38,8 @@ which is an obstacle like any other, and an obstacle never hides what an id has 
 
 ## Settlement methods
 
-`COVE` announces what a pacs.009 pays. With `INDA` and `INGA` one agent books the amount on an account that it keeps for the other. Paying any of them here as well moves the money twice, so only `CLRG` is paid.
+`COVE` announces what a pacs.009 pays. Paying it here as well moves the money twice, so it is rejected. At first `INDA` and `INGA` were too, which stopped 4 of 10 public samples.
+But with those the pacs.008 is itself the order to settle, and no second message moves the money. They are paid, as in 3.0.0.
 
 ## Encodings
 

@@ -46,6 +46,11 @@ public record Agent(String bic, String system, String memberId, String otherSche
         return memberId.isEmpty() ? List.of(other) : List.of(member, other);
     }
 
+    /// Its member ids as releases up to 3.0.0 read them.
+    Agent inNoSystem() {
+        return new Agent("", memberId, otherId);
+    }
+
     /// What a member id has behind [#NAMED]. Null unless a bank could ever have that name.
     static @Nullable String bankNamedBy(String id) {
         if (!id.startsWith(NAMED)) return null;
@@ -76,6 +81,6 @@ public record Agent(String bic, String system, String memberId, String otherSche
                                 .filter(bank -> Names.isSameBic(bank.bic(), bic))
                                 .count()
                         > 1
-                && new Agent("", memberId, otherId).bankFixedBy(genesis) == null;
+                && inNoSystem().bankFixedBy(genesis) == null;
     }
 }

@@ -29,6 +29,7 @@ final class AgentTable {
 
     private final Map<Integer, Set<String>> bicsOfBanks = new HashMap<>();
     private final Map<Integer, Set<String>> idsOfBanks = new HashMap<>();
+    private final Set<String> moved = new HashSet<>();
 
     AgentTable(List<Known> banks, List<DirectoryRows.Agent> rows, AgentRegister register, LocalDate day) {
         for (int index = 0; index < banks.size(); index++) indexes.put(banks.get(index).name, index);
@@ -36,7 +37,10 @@ final class AgentTable {
         for (AgentEntry entry : register.entries()) {
             if (!entry.firstDay().isAfter(day)) registered.add(entry.key());
         }
-        for (AgentKey key : registered) add(key, register.bankOn(key, day));
+        for (AgentKey key : registered) {
+            add(key, register.bankOn(key, day));
+            noteMoves(key, register, day);
+        }
         for (Known bank : banks) {
             if (bank.bic == null) continue;
             AgentKey key = AgentKey.bic(Identifiers.fullBic(bank.bic));
@@ -45,6 +49,19 @@ final class AgentTable {
         for (DirectoryRows.Agent row : rows) {
             if (!row.bank().isEmpty() && !registered.contains(row.key())) add(row.key(), row.bank());
         }
+    }
+
+    /// A bank's rows with no agent were written for the identifiers that it had. So none becomes its only one by a
+    /// move,
+    /// whether that brings it or takes another away.
+    private void noteMoves(AgentKey key, AgentRegister register, LocalDate day) {
+        String first = register.bankOn(key, AgentEntry.EARLIEST);
+        String present = register.bankOn(key, day);
+        if (first == null || first.equals(present)) return;
+        moved.add(key.id());
+        (key.kind() == AgentKey.Kind.BIC ? bicsOfBanks : idsOfBanks)
+                .computeIfAbsent(bankNamed(first), _ -> new HashSet<>())
+                .add(key.id());
     }
 
     private void add(AgentKey key, @Nullable String name) {
@@ -122,7 +139,7 @@ final class AgentTable {
         return isOnly(id, idsOfBanks.getOrDefault(bank, Set.of()));
     }
 
-    private static boolean isOnly(String identifier, Set<String> all) {
-        return all.size() == 1 && all.contains(identifier);
+    private boolean isOnly(String identifier, Set<String> all) {
+        return all.size() == 1 && all.contains(identifier) && !moved.contains(identifier);
     }
 }

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import meridian.gateway.iso.AgentTable.Known;
 import meridian.gateway.json.Invalid;
@@ -29,6 +31,7 @@ public final class Directory {
 
     static final String CHANGES = "directory-changes.csv";
 
+    private static final int MOST_REGISTERED = 4;
     private static final System.Logger LOG = System.getLogger(Directory.class.getName());
 
     private final DirectoryRows rows;
@@ -36,10 +39,10 @@ public final class Directory {
     private final List<Known> banks;
     private final AgentTable agents;
 
-    /// The last result of [#withRegister], since every request asks for the same.
-    private volatile @Nullable Registered registered;
+    /// The last results of [#withRegister], since requests ask for the same few.
+    private final Map<Registered, Directory> registered = new ConcurrentHashMap<>();
 
-    private record Registered(AgentRegister register, LocalDate day, Directory directory) {}
+    private record Registered(AgentRegister register, LocalDate day) {}
 
     Directory(DirectoryRows rows, DirectoryRows changes, Roster roster) {
         this(rows, changes, banksIn(roster));
@@ -122,13 +125,10 @@ public final class Directory {
     /// The same with the register's word on that day in place of any row's or the roster's. Where it has none, those
     /// still count.
     public Directory withRegister(AgentRegister register, LocalDate day) {
-        Registered known = registered;
-        if (known == null || !known.day.equals(day) || !known.register.equals(register)) {
-            var table = new AgentTable(banks, agentRows(), register, day);
-            known = new Registered(register, day, new Directory(rows, changes, banks, table));
-            registered = known;
-        }
-        return known.directory;
+        if (registered.size() > MOST_REGISTERED) registered.clear();
+        return registered.computeIfAbsent(
+                new Registered(register, day),
+                _ -> new Directory(rows, changes, banks, new AgentTable(banks, agentRows(), register, day)));
     }
 
     AgentTable agents() {

@@ -22,7 +22,9 @@ public record Payment(
 
     /// What to send to [#bankToAsk], whose gateway finds out for itself whether it is the payer.
     public Instruction instructionToSend() {
-        return formerBank >= 0 ? instruction.with(null, instruction.to(), Obstacle.BEFORE_CUT_OVER) : instruction;
+        if (formerBank < 0) return instruction;
+        Obstacle why = payerBank < 0 ? Obstacle.UNKNOWN_PAYER_BANK : Obstacle.BEFORE_CUT_OVER;
+        return instruction.with(null, instruction.to(), why);
     }
 
     private int bankOfAccounts() {

@@ -6,7 +6,7 @@ import java.time.Duration;
 ///
 /// @param payerAgent `InstgAgt` where the transaction or its header gives one, and else the debtor's agent
 /// @param payeeAgent likewise `InstdAgt`, or the creditor's agent
-/// @param settlesElsewhere whether a cover payment or a correspondent's books move the money
+/// @param settlesElsewhere whether a cover payment moves the money
 /// @param instantSince when the debtor's agent accepted it, if it is an instant payment; else empty
 public record Route(
         Customer debtor,

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 final class RouteTerms {
     private static final String UNREADABLE = "(unreadable)";
     private static final String NOT_PROVIDED = "NOTPROVIDED";
-    private static final String ON_THE_LEDGER = "CLRG";
+    private static final String COVERED = "COVE";
     private static final int MAX_LENGTH = 256;
 
     /// Some communities add a code of their own to SCT Inst's, as in `INSTNT01`.
@@ -102,7 +102,6 @@ final class RouteTerms {
                 fields.apply(Field.CREDITOR_ACCOUNT),
                 CREDITOR_AGENT,
                 CREDITOR_ACCOUNT);
-        String method = text(METHOD);
         boolean isInstant =
                 INSTANT.matcher(firstOf(List.of(INSTRUMENT, GROUP_INSTRUMENT))).matches();
         var route = new Route(
@@ -110,7 +109,7 @@ final class RouteTerms {
                 payee,
                 settling(INSTRUCTING, GROUP_INSTRUCTING, payer),
                 settling(INSTRUCTED, GROUP_INSTRUCTED, payee),
-                !method.isEmpty() && !method.equalsIgnoreCase(ON_THE_LEDGER),
+                text(METHOD).equalsIgnoreCase(COVERED),
                 isInstant ? text(ACCEPTED) : "");
         Arrays.fill(texts, FIRST_OF_TRANSACTION, texts.length, "");
         return route;

@@ -43,8 +43,14 @@ public record Router(Directory directory, String currency) {
 
     /// The payer's bank is negative if it is unknown.
     public Routed route(Route route, int payerBank) {
+        return route(route, payerBank, this);
+    }
+
+    /// @param forDebtor has the agents where they are on the day that gave the payer
+    Routed route(Route route, int payerBank, Router forDebtor) {
         int payeeBank = bankOf(route.payeeAgent());
-        Found from = find(route.debtor(), route.payerAgent(), payerBank).at(payerBank);
+        Found from =
+                forDebtor.find(route.debtor(), route.payerAgent(), payerBank).at(payerBank);
         Found to = find(route.creditor(), route.payeeAgent(), payeeBank).at(payeeBank);
         Obstacle obstacle = null;
         if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,10 +25,9 @@ import org.jspecify.annotations.Nullable;
 public record Translator(Directory directory, Payers payers, Duration instantLimit, long nowMs) {
     /// One payment for each transaction, in order.
     public List<Payment> translate(List<Message> messages) {
-        Directory current = payers.hasSwitched()
-                ? directory.withRegister(payers.view().register(), AgentRegister.dayOf(nowMs))
-                : directory;
-        var router = new Router(current, payers.genesis().currency());
+        var routers = new HashMap<LocalDate, Router>();
+        Function<LocalDate, Router> routerOn =
+                day -> routers.computeIfAbsent(payers.view().register().lastChangeBy(day), this::routerOn);
         var payments = new ArrayList<Payment>();
         for (Message message : messages) {
             Predicate<Identity> sharesId =
@@ -35,10 +36,16 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
             for (Transaction transaction : message.transactions()) {
                 Identity identity = transaction.identity();
                 var twins = new Twins(sharesId.test(identity), sharesTidyId.test(identity));
-                payments.add(translate(message, transaction, twins.equals(Twins.NONE) ? Twins.NONE : twins, router));
+                payments.add(translate(message, transaction, twins.equals(Twins.NONE) ? Twins.NONE : twins, routerOn));
             }
         }
         return payments;
+    }
+
+    private Router routerOn(LocalDate day) {
+        Directory listed =
+                payers.hasSwitched() ? directory.withRegister(payers.view().register(), day) : directory;
+        return new Router(listed, payers.genesis().currency());
     }
 
     /// Whether another transaction of the message has the same derived id.
@@ -51,7 +58,8 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
         return identity -> !identity.hasUetr() && counts.getOrDefault(id.apply(identity), 0L) > 1;
     }
 
-    private Payment translate(Message message, Transaction transaction, Twins twins, Router router) {
+    private Payment translate(
+            Message message, Transaction transaction, Twins twins, Function<LocalDate, Router> routerOn) {
         Route route = transaction.route();
         var byRows = new Router(directory, payers.genesis().currency());
         int debtorsBank = debtorsBankOf(route, byRows);
@@ -59,7 +67,11 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
                 route.payerAgent().equals(route.debtor().agent()) ? debtorsBank : byRows.bankOf(route.payerAgent());
         int listedBank = instructing >= 0 ? instructing : debtorsBank;
         int payerBank = payers.hasSwitched() ? payers.bankOf(transaction.identity()) : listedBank;
-        Router.Routed routed = router.route(route, payerBank >= 0 ? payerBank : listedBank);
+        Router.Routed routed = routerOn.apply(AgentRegister.dayOf(nowMs))
+                .route(
+                        route,
+                        payerBank >= 0 ? payerBank : listedBank,
+                        routerOn.apply(transaction.identity().day()));
         Period period = route.limit(transaction.period(), instantLimit);
         long amount = isInCurrency(transaction) ? minorUnits(transaction.amount()) : 0;
         Obstacle obstacle = obstacleInFields(transaction, period, amount);
@@ -79,10 +91,14 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
                 amount,
                 period.untilMs(),
                 obstacle);
-        boolean wasAnothers =
-                payerBank >= 0 && payerBank != debtorsBank && payers.mayPredateCutOver(transaction.identity());
+        int formerBank = debtorsBank >= 0
+                ? debtorsBank
+                : byRows.bankOf(route.debtor().agent().inNoSystem());
+        boolean wasAnothers = formerBank != (payerBank >= 0 ? payerBank : listedBank)
+                && (payerBank >= 0 || listedBank < 0)
+                && payers.mayPredateCutOver(transaction.identity());
         return new Payment(
-                message, transaction, payerBank, listedBank, wasAnothers ? debtorsBank : Payers.NONE, instruction);
+                message, transaction, payerBank, listedBank, wasAnothers ? formerBank : Payers.NONE, instruction);
     }
 
     /// Where earlier releases paid. They passed over `InstgAgt`, and a BIC that is not listed.

@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RouteTest {
     @ParameterizedTest
-    @CsvSource({"CLRG, false", "'', false", "COVE, true", "cove, true", "INDA, true", "INGA, true"})
-    void onlyAClearingSystemSettlesHere(String method, boolean isElsewhere) {
+    @CsvSource({"CLRG, false", "'', false", "COVE, true", "cove, true", "INDA, false", "INGA, false"})
+    void onlyACoveredPaymentSettlesElsewhere(String method, boolean isElsewhere) {
         assertEquals(
                 isElsewhere,
                 read(at("SttlmInf/SttlmMtd", method), "").getFirst().route().settlesElsewhere());

@@ -9,7 +9,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
@@ -38,6 +40,7 @@ public final class AgentRegister implements Writable {
 
     private final List<AgentEntry> entries;
     private final Map<AgentKey, List<AgentEntry>> byKey = new HashMap<>();
+    private final NavigableSet<LocalDate> firstDays = new TreeSet<>();
     private final int sizeBytes;
     private final Hash hash;
 
@@ -46,8 +49,10 @@ public final class AgentRegister implements Writable {
         this.sizeBytes = encoded().length;
         require(entries.size() <= MAX_ENTRIES && sizeBytes <= MAX_BYTES, "the register of agents is full");
         this.hash = Sha256.of("agent-register/1", this);
-        for (AgentEntry entry : entries)
+        for (AgentEntry entry : entries) {
             byKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>(1)).add(entry);
+            firstDays.add(entry.firstDay());
+        }
     }
 
     /// The register as it begins: each bank's [own keys](AgentKey#ownOf), but for a BIC that two banks share.
@@ -86,6 +91,11 @@ public final class AgentRegister implements Writable {
         if (inForce != null) return inForce.bank();
         AgentKey headOffice = key.headOffice();
         return headOffice == null ? null : bankOn(headOffice, date);
+    }
+
+    /// The first date on which every answer is as it is on this one.
+    public LocalDate lastChangeBy(LocalDate date) {
+        return Objects.requireNonNullElse(firstDays.floor(date), AgentEntry.EARLIEST);
     }
 
     /// Whether the register already speaks for the key, by an entry of its own or of its head office.
