@@ -36,6 +36,20 @@ The first model held, but its promise excused too much. Someone who had not writ
 4. For the same race within one bank, the first design put a pointer under the new id for two days and paid under the old. A cancel of
    the pointer would have said `cancelled` of a payment. With point 3, and a look at the new id before the switch, it is not needed.
 
+## Copies that a tester then paid twice
+
+The limits claimed that every copy which pays twice looks like a second payment. On real processes, four did not.
+
+| The copy of a `TxId` with no UETR | Now |
+|---|---|
+| Has gained a UETR, as gateways to other networks add one | The id of its `TxId` is looked up. That costs one more read of the index for a transaction with both |
+| Is flagged, and dated a day later | Five earlier days are looked up. Never paying a flagged one would lose each payment whose original was lost |
+| Has no date, and is restamped further west | The day after is looked up too |
+| Has no `TxId` either, and `CpyDplct` `COPY` | That is a flag |
+
+The first two answer `PDNG` and not `RJCT`: their own id stays unused, and a copy with another header could pay under it. A copy that *loses*
+its UETR could be found only if each payment also used up the id of its `TxId`, which doubles the operations.
+
 ## What the model does not show
 
 Its steps are atomic, and a gateway looks before it writes. Two *different* ids of one transaction can therefore both pay if the copies

@@ -14,6 +14,7 @@ from typing import NamedTuple
 DAY = 8  # ticks
 EAST, WEST, GRACE = 4, 4, 1  # the widest offsets from UTC, and how long a message may be under way
 EVER = -10**6
+LOOK_BACK = 2  # days before a flagged duplicate's date
 BANKS = (0, 1, 2)
 FOUNDER = "founder"  # always bank 0
 NAMES = ("head", "branch", "member")
@@ -35,6 +36,9 @@ WEAKENINGS = {
     "tidy": "the id keeps surplus spaces",
     "fewer": "the ids of an agent's other identifiers are not looked up",
     "midnight": "an undated TxId is not looked up under the day before",
+    "west": "an undated TxId is not looked up under the day after",
+    "redated": "a flagged TxId is not looked up under earlier dates",
+    "gained": "a UETR's TxId is not looked up",
     "former": "former ids are not looked up",
     "ahead": "before the cut-over a gateway pays what is stamped after the ledger time that it has proven",
     "behind": "before the cut-over a gateway does not look the new id up",
@@ -63,6 +67,10 @@ class Tx(NamedTuple):
     flagged: bool
     debtor: Agent
     instructing: Agent
+    gained: bool = False  # It has a TxId, and was given a UETR on its way.
+
+    def without_uetr(self) -> "Tx":
+        return self._replace(kind="txid", gained=False) if self.gained else self
 
     def date(self) -> int:
         if self.settles is not None:
@@ -72,11 +80,14 @@ class Tx(NamedTuple):
     def agent(self) -> Agent:
         return self.instructing or self.debtor
 
+    def terms(self) -> Content:
+        return self.key, self.kind, self.date(), self.debtor, self.instructing
+
     def former_content(self) -> Content:
-        return self.key, self.date(), self.debtor, self.instructing, self.place, self.kind != "uetr" and self.message
+        return *self.terms(), self.place, self.kind != "uetr" and self.message
 
     def content(self) -> Content:
-        return self.key, self.date(), self.debtor, self.instructing, 0, self.kind == "neither" and self.message
+        return *self.terms(), 0, self.kind == "neither" and self.message
 
     def former_id(self) -> Id:
         return (self.key,) if self.kind == "uetr" else (self.key, self.message, self.spacing, max(1, self.place))
@@ -101,6 +112,7 @@ class Paid(NamedTuple):
     by_old_rules: bool
     listed: frozenset[str] = frozenset()
     before_claims: bool = False
+    is_of_old_build: bool = False
 
 
 class World:
@@ -178,18 +190,24 @@ class World:
             return "PDNG"
         if any(each.before_claims and each.tx.key == tx.key for each in self.paid):
             return "PDNG"  # Its known issues are not under test.
-        return self.settle(bank, tx, tx.former_id(), by_old_rules=True)
+        return self.settle(bank, tx, tx.former_id(), by_old_rules=True, is_of_old_build=True)
 
     # The rules
 
     def new_ids(self, tx: Tx) -> list[Id]:
-        """Its own first, and then those of a copy with fewer identifiers of its agent, or stamped the day before."""
+        """Its own first, and then those of a copy with no UETR, fewer identifiers of its agent, or another date."""
+        if tx.gained and self.without != "gained":
+            return [tx.tidy_id(), *self.new_ids(tx.without_uetr()), tx.without_uetr().tidy_id()]
         if tx.kind != "txid":
             return [tx.former_id() if self.without == "tidy" else tx.tidy_id()]
         message = tx.message if self.without == "message" else 0
         names = tx.debtor[:1] if self.without == "fewer" else tx.debtor
-        dates = [tx.date()] if tx.settles is not None or self.without == "midnight" else [tx.date(), tx.date() - 1]
-        return [("txid", tx.key, name, date, message) for date in dates for name in names]
+        shifts = [0]
+        if tx.settles is None:
+            shifts += [shift for shift, name in ((-1, "midnight"), (1, "west")) if self.without != name]
+        if tx.flagged and self.without != "redated":
+            shifts += range(-LOOK_BACK, 0)
+        return [("txid", tx.key, name, tx.date() + shift, message) for shift in shifts for name in names]
 
     def is_payer(self, bank: int, tx: Tx) -> bool:
         count, _, is_switched = self.copies[bank]
@@ -244,7 +262,7 @@ class World:
         is_payer = self.is_payer(bank, tx) and self.is_due(bank, tx)
         is_own = is_payer and not self.is_held(bank, tx)
         own, *others = self.new_ids(tx)
-        if not is_switched:
+        if not is_switched and not tx.gained:
             own, others = tx.tidy_id(), [] if self.without == "behind" else [own]
         if self.is_upgraded and self.without != "former":
             others = [tx.former_id(), tx.tidy_id(), *others]
@@ -252,7 +270,7 @@ class World:
         for candidate in (own, *others):
             while candidate in ids and ids[candidate].kind == "pointer":
                 candidate = ids[candidate].holds
-            is_kindred = candidate[0] == "txid" and candidate != own  # It may be another transaction's.
+            is_kindred = (tx.gained or candidate[0] == "txid") and candidate != own  # It may be another transaction's.
             if candidate in ids and (ids[candidate].kind == "paid" or not is_kindred):
                 found.append((candidate, ids[candidate]))
         for _, stored in sorted(found, key=lambda each: each[1].kind != "paid"):
@@ -260,6 +278,8 @@ class World:
                 return self.judge(tx, stored, True)
         if found:
             at, stored = found[0]
+            if (tx.gained or (tx.flagged and at[0] == "txid")) and at != own:
+                return "PDNG"  # Another stamp or header would not find it, so its own id may yet pay.
             was_alone = self.former_payer(tx.debtor) == bank and (self.started is None or FOUNDER in tx.debtor)
             is_old_word = stored.is_old and at == tx.former_id() and was_alone
             is_binding = not tx.place and at[0] != "txid"  # on a gateway of 3.0.0
@@ -272,7 +292,8 @@ class World:
             own = ids[own].holds
         return self.settle(bank, tx, own, by_old_rules=not is_switched, is_flawed=tx.place > 0)
 
-    def settle(self, bank: int, tx: Tx, id_: Id, by_old_rules: bool, is_flawed: bool = False) -> str:
+    def settle(self, bank: int, tx: Tx, id_: Id, by_old_rules: bool, is_flawed: bool = False,
+               is_of_old_build: bool = False) -> str:
         content = tx.former_content() if by_old_rules else tx.content()
         if is_flawed or self.dice.random() < 0.15:
             self.store(bank, id_, "rejected", content)
@@ -280,7 +301,7 @@ class World:
         self.store(bank, id_, "paid", content)
         count = self.copies[bank][0]
         listed = frozenset(name for name in tx.agent() if self.bank_of(name, tx.date(), count) is not None)
-        payment = Paid(tx, bank, by_old_rules, listed)
+        payment = Paid(tx, bank, by_old_rules, listed, is_of_old_build=is_of_old_build)
         assert not any(self.repeats(payment, earlier) for earlier in self.paid), "paid twice"
         assert (bank, (*tx.former_content(), tx.spacing)) not in self.rejected, "paid after its rejection"
         self.paid.append(payment)
@@ -293,6 +314,11 @@ class World:
         tx, first = later.tx, earlier.tx
         if tx.key != first.key:
             return False
+        if tx.gained != first.gained:
+            bare = tx.without_uetr()
+            if first.gained or later.bank != earlier.bank or later.is_of_old_build:
+                return False
+            return first.former_id() == bare.tidy_id() if earlier.by_old_rules else self.finds(bare, first)
         if earlier.before_claims:
             is_same = (later.bank, tx.former_id()) == (earlier.bank, first.former_id())
             return is_same or (tx.date() == first.date() and self.shows_its_age(later))
@@ -307,8 +333,7 @@ class World:
             if not earlier.by_old_rules and later.by_old_rules:
                 return (tx.debtor, tx.date()) == (first.debtor, first.date())
             if not earlier.by_old_rules:
-                is_next_day = tx.settles is None and tx.date() == first.date() + 1
-                return first.debtor[0] in tx.debtor and (is_next_day or tx.date() == first.date())
+                return self.finds(tx, first)
         if tx.date() != first.date():
             return False
         if later.by_old_rules:
@@ -320,6 +345,11 @@ class World:
         if tx.kind == "neither" and tx.message != first.message:
             return False
         return (tx.debtor, tx.instructing) == (first.debtor, first.instructing) or bool(later.listed & earlier.listed)
+
+    def finds(self, copy: Tx, first: Tx) -> bool:
+        days = copy.date() - first.date()
+        is_near = days == 0 or (copy.settles is None and abs(days) == 1) or (copy.flagged and 0 < days <= LOOK_BACK)
+        return first.debtor[0] in copy.debtor and is_near
 
     def shows_its_age(self, later: Paid) -> bool:
         tx, time = later.tx, self.started if later.by_old_rules else self.cut
@@ -397,6 +427,8 @@ class World:
             tx = tx._replace(instructing=dice.choice(AGENTS))
         if dice.random() < 0.1:
             tx = tx._replace(settles=self.now // DAY)
+        if tx.kind == "txid" and dice.random() < 0.1:
+            tx = tx._replace(kind="uetr", gained=True, spacing=0, place=0)
         return tx
 
     def run(self) -> None:

@@ -212,7 +212,11 @@ final class TransferXml implements PaymentFile {
                 "an earlier release may have paid it under another id or at another bank. Ask the bank that had its agent then. Only if it was never paid,"
                         + " send it with a new CreDtTm and a present settlement date";
             case POSSIBLE_DUPLICATE ->
-                "it is flagged as a duplicate and has no UETR or TxId, so send it under its first MsgId";
+                "it may be a copy of an earlier transaction, so send it as it was first sent, under its first MsgId."
+                        + " If it is another payment, give it a TxId of its own";
+            case AMBIGUOUS_PAYER, AMBIGUOUS_PAYEE ->
+                "the message gives a clearing system, agent, branch, issuer, scheme or account type that the"
+                        + " directory's row lacks. Add it in that column, or * in an account's row if it does not matter";
             default -> "";
         };
     }

@@ -71,7 +71,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     /// Its own first, and then every other under which this bank may have settled it.
     public List<UUID> idsOf(Identity identity) {
-        if (identity.uetr() != null) return List.of(identity.uetr());
+        if (identity.uetr() != null)
+            return Stream.concat(Stream.of(identity.uetr()), kindredIds(identity).stream())
+                    .toList();
         Stream<UUID> former = payers.isUpgraded() ? Stream.of(identity.formerId(), identity.tidyId()) : Stream.of();
         return Stream.of(Stream.of(ownId(identity)), former, kindredIds(identity).stream())
                 .flatMap(ids -> ids)
@@ -154,9 +156,14 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 && (!payers.genesis().admitsEarlierReleases() || payers.isFounder(identity.debtorAgent()));
         if (isOld && isPayer && wasAlone && stored.id().equals(identity.formerId())) return judged;
         Obstacle why = whyOnlyLooks(sent);
-        if (why == null && cutOver == null && kindredIds(identity).contains(stored.id()))
-            why = Obstacle.BEFORE_CUT_OVER;
+        if (why == null && kindredIds(identity).contains(stored.id())) why = whyOwnIdMayYetPay(identity);
         return why == null ? judged : Settlement.uncertified(stored.id(), Status.INVALID, why.label());
+    }
+
+    /// A copy with another header, or a gateway of 3.0.0, would not find the kindred id that has paid.
+    private @Nullable Obstacle whyOwnIdMayYetPay(Identity identity) {
+        if (identity.hasUetr() || identity.isFlagged()) return Obstacle.POSSIBLE_DUPLICATE;
+        return payers.hasSwitched() ? null : Obstacle.BEFORE_CUT_OVER;
     }
 
     /// A payment comes first, then its own rejection, then a doubt, and last what is another's.
@@ -174,10 +181,15 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return identity.id(founders());
     }
 
-    /// Before the switch, another gateway may already have used its present id.
+    /// Before the switch, another gateway may already have used its present id. After it, one that has gained a
+    /// UETR may have been paid under its tidy id.
     private List<UUID> kindredIds(Identity identity) {
-        if (payers.hasSwitched()) return identity.kindredIds(founders());
-        return identity.hasUetr() || !identity.isNamed() ? List.of() : List.of(presentId(identity));
+        if (!payers.hasSwitched() && !identity.hasUetr())
+            return identity.isNamed() ? List.of(presentId(identity)) : List.of();
+        List<UUID> ids = identity.kindredIds(founders());
+        if (ids.isEmpty() || !identity.hasUetr() || !payers.isUpgraded()) return ids;
+        return Stream.concat(ids.stream(), Stream.of(identity.withoutUetr().tidyId()))
+                .toList();
     }
 
     private static boolean hasPaidAsMuch(Stored stored, Instruction sent) {

@@ -111,7 +111,7 @@ final class Envelope {
         while (nextChild()) {
             switch (xml.getLocalName()) {
                 case "PssblDplct" -> isPossibleDuplicate |= text().matches("(?i)true|1");
-                case "CpyDplct" -> isPossibleDuplicate |= text().matches("(?i)DUPL|CODU");
+                case "CpyDplct" -> isPossibleDuplicate |= text().matches("(?i)DUPL|CODU|COPY");
                 default -> xml.skipElement();
             }
         }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /// The texts of a transaction that decide its id, its date and the bank that pays it. `docs/resends.md` has the rules,
 /// and `model/identity.py` checks them. Equal [Content] gives the same id, date and agents.
 ///
-/// @param identifiers with no UETR, its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line for each, in form NFKC
+/// @param identifiers unless it has a UETR and no `TxId`, its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line
+///     for each, in form NFKC
 /// @param place with no UETR, among its message's transactions that have these very identifiers, from 1
 /// @param date `IntrBkSttlmDt`, or empty
 /// @param created `CreDtTm`, or empty
@@ -31,6 +32,9 @@ public record Identity(
         String created,
         boolean isFlagged) {
     private static final String NOT_PROVIDED = "NOTPROVIDED";
+
+    /// From the eve of a long weekend to the next business day.
+    private static final int DAYS_OF_A_DUPLICATE = 5;
 
     public boolean hasUetr() {
         return uetr != null;
@@ -68,18 +72,34 @@ public record Identity(
                 Stream.of(identifiers.split("\n", -1)).map(Content::normalised).collect(joining("\n")), 1);
     }
 
-    /// The ids of a copy that gave fewer identifiers of its agent or, with no settlement date, was stamped the day
-    /// before. Another transaction may have them too.
+    /// The other ids that its `TxId` may have had in an earlier copy: one with no UETR, with fewer identifiers of its
+    /// agent, or of another day. Another transaction may have them too.
     List<UUID> kindredIds(Roster founders) {
-        if (uetr != null || !isNamed()) return List.of();
+        String transactionId = transactionId();
+        if (transactionId.isEmpty()) return List.of();
+        List<String> names = agentNames(founders);
+        var ids = new ArrayList<UUID>();
+        for (String day : withoutUetr().daysOfCopies()) {
+            for (String name : names) ids.add(Ids.ofTransaction(name, transactionId, day));
+        }
+        return hasUetr() ? ids : ids.subList(1, ids.size());
+    }
+
+    /// As it was before a system on its way gave it one.
+    Identity withoutUetr() {
+        return new Identity(null, identifiers, 1, debtorAgent, payerAgent, date, created, isFlagged);
+    }
+
+    /// Its own first. A stamp's day depends on the zone of who stamped it, and a duplicate may have been dated anew.
+    private List<String> daysOfCopies() {
         var days = new ArrayList<>(List.of(dayText()));
-        if (date.isEmpty() && day().isAfter(AgentEntry.EARLIEST))
-            days.add(day().minusDays(1).toString());
-        return days.stream()
-                .flatMap(day -> agentNames(founders).stream().map(name -> List.of(name, day)))
-                .skip(1)
-                .map(key -> Ids.ofTransaction(key.getFirst(), transactionId(), key.getLast()))
-                .toList();
+        if (!date.isEmpty() && !isFlagged) return days;
+        LocalDate own = day();
+        if (!own.isAfter(AgentEntry.EARLIEST)) return days;
+        if (date.isEmpty()) days.add(own.plusDays(1).toString());
+        for (int back = 1; back <= (isFlagged ? DAYS_OF_A_DUPLICATE : 1); back++)
+            days.add(own.minusDays(back).toString());
+        return days;
     }
 
     /// Whether a transfer under this id may be of this transaction, by the rules of any release.

@@ -229,10 +229,11 @@ public final class InstructionJson {
 
     /// The gateway works out the id and the payer itself, so no caller can have two banks pay one transaction.
     private static Identity identity(Fields fields) {
-        if (fields.has("id") == fields.has("identifiers"))
+        if (!fields.has("id") && !fields.has("identifiers"))
             throw new Invalid("missing_field", "give the UETR as 'id', or else 'identifiers'");
-        String identifiers = fields.has("id") ? "" : fields.text("identifiers");
-        if (!fields.has("id") && identifiers.chars().filter(c -> c == '\n').count() != 3)
+        String identifiers = fields.has("identifiers") ? fields.text("identifiers") : "";
+        if (fields.has("identifiers")
+                && identifiers.chars().filter(c -> c == '\n').count() != 3)
             throw new Invalid("wrong_type", "'identifiers' has four lines: MsgId, InstrId, EndToEndId and TxId");
         long place = fields.has("place") ? fields.number("place") : 1;
         if (place < 1 || place > Integer.MAX_VALUE) throw new Invalid("wrong_type", "'place' counts from 1");

@@ -152,12 +152,13 @@ final class MessageReader {
                 text(Field.INSTRUCTION_ID), text(Field.END_TO_END_ID), text(Field.TRANSACTION_ID), text(Field.UETR));
         BigDecimal amount = decimal(Field.AMOUNT);
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
-        String identifiers = references.uetr().isEmpty() ? identifiers(references) : "";
+        boolean hasUetr = !references.uetr().isEmpty();
+        String identifiers = hasUetr && references.transaction().isEmpty() ? "" : identifiers(references);
         Route route = terms.take(this::text);
         var identity = new Identity(
-                identifiers.isEmpty() ? uetr(references.uetr()) : null,
+                hasUetr ? uetr(references.uetr()) : null,
                 identifiers,
-                identifiers.isEmpty() ? 0 : takePlace(identifiers),
+                hasUetr ? 0 : takePlace(identifiers),
                 route.debtor().agent(),
                 route.payerAgent(),
                 date,

@@ -28,7 +28,8 @@ public enum Obstacle {
     AGENT_NOT_REGISTERED(0, "", false),
     /// An earlier release may have paid it at another bank, or under another id.
     BEFORE_CUT_OVER(0, "", false),
-    /// It is flagged as a duplicate, and has neither a UETR nor a `TxId` by which to find the original.
+    /// It is flagged as a duplicate and has no name by which to find the original, or it looks like a copy of one that
+    /// was paid under another id.
     POSSIBLE_DUPLICATE(0, "", false),
     /// A row of the directory may stand for its debtor, and must be qualified to tell.
     AMBIGUOUS_PAYER(0, "", false),
@@ -40,7 +41,7 @@ public enum Obstacle {
     UNKNOWN_PAYEE_BANK(11, "CNOR", false),
     UNKNOWN_PAYER_ACCOUNT(12, "AC02", false),
     UNKNOWN_PAYEE_ACCOUNT(13, "AC03", false),
-    /// By its settlement method, a cover payment or a correspondent's books move the money.
+    /// By its settlement method, a cover payment moves the money.
     SETTLED_ELSEWHERE(14, "AG03", true);
 
     private final int number;

@@ -775,10 +775,10 @@ components:
       required: [content, date, created]
       additionalProperties: false
       properties:
-        id: { type: string, format: uuid, description: Its UETR. Give this or identifiers. }
+        id: { type: string, format: uuid, description: Its UETR. Without it give identifiers. }
         identifiers:
           type: string
-          description: With no UETR, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two. The outcome has the id that follows from them.
+          description: With no UETR or with a TxId, its MsgId, InstrId, EndToEndId and TxId in form NFKC, with a line feed between two. With no UETR, the outcome has the id that follows from them.
         place: { type: integer, minimum: 1, description: Among its message's transactions that have these very identifiers. }
         twin: { type: boolean, description: Whether another transaction of its message has the same derived id. }
         former_twin: { type: boolean, description: "Whether another has the same four identifiers, surplus spaces aside." }

@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Bank 0 decides. It has won `WONNDEFF` under release 3.0.0, and `MOVEDEFF` leaves it on 10 January.
 class DeciderTest {
@@ -48,6 +50,7 @@ class DeciderTest {
     private final Map<UUID, Stored> ledger = new HashMap<>();
     private @Nullable CutOver cutOver = new CutOver(100, NOON);
     private @Nullable ZoneId zone;
+    private boolean isFlagged;
 
     DeciderTest() throws IOException {}
 
@@ -115,6 +118,60 @@ class DeciderTest {
         carryOut(fresh(txId("T"), "2027-01-08T13:00:00Z"));
         cutOver = null;
         assertEquals("ACSC", said(fresh(txId("T"), "2027-01-08T11:00:00Z")));
+    }
+
+    /// The first copy has a `TxId` and no UETR. A time stands for a `CreDtTm` and no settlement date.
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        2027-01-08,                UETR,      2027-01-08,                PDNG possible_duplicate
+        2027-01-08T10:00:00Z,      UETR,      2027-01-08T11:00:00Z,      PDNG possible_duplicate
+        2027-01-07,                UETR,      2027-01-08,                pay
+        2027-01-07,                UETR flag, 2027-01-08,                PDNG possible_duplicate
+        2027-01-03,                flag,      2027-01-08,                PDNG possible_duplicate
+        2027-01-02,                flag,      2027-01-08,                pay
+        2027-01-07,                '',        2027-01-08,                pay
+        2027-01-08T00:10:00+01:00, '',        2027-01-07T23:11:00Z,      RJCT id_reused
+        2027-01-07T23:11:00Z,      '',        2027-01-08T00:12:00+01:00, RJCT id_reused
+        """)
+    void aCopyThatShowsWhatItWasIsNotPaidAgain(String first, String gains, String later, String expected) {
+        cutOver = CutOver.NONE;
+        UUID paid = carryOut(dated(txId("T"), first));
+        isFlagged = gains.contains("flag");
+        Instruction copy = dated(txId("T") + (gains.contains("UETR") ? UETR : ""), later);
+
+        assertEquals(expected, said(copy));
+        if (decide(copy) instanceof Decision.Repeat(Settlement found))
+            assertEquals(List.of(paid, "7/0"), List.of(found.id(), found.appliedAt()));
+    }
+
+    @Test
+    void whatWasPaidBeforeTheSwitchIsNotPaidAgainWithAUetr() {
+        cutOver = null;
+        carryOut(fresh(txId("T"), "2027-01-08T11:00:00Z"));
+        Instruction copy = fresh(txId("T") + UETR, "2027-01-08T11:00:00Z");
+        assertEquals("PDNG possible_duplicate", said(copy));
+        cutOver = new CutOver(100, NOON);
+        assertEquals("PDNG possible_duplicate", said(copy));
+    }
+
+    @Test
+    void aUetrPaysWhatWasCancelledUnderItsTxIdAndKeepsItsOwnStatus() {
+        cutOver = CutOver.NONE;
+        store(new Operation.Cancel(decide(dated(txId("T"), "2027-01-08")).id()), false);
+        assertEquals("pay", said(dated(txId("T") + UETR, "2027-01-08")));
+
+        carryOut(dated(txId("U") + UETR, "2027-01-08"));
+        carryOut(dated(txId("U"), "2027-01-08"));
+        assertEquals("ACSC", said(dated(txId("U") + UETR, "2027-01-08")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DUPL", "CODU", "COPY"})
+    void everyKindOfCopyIsFlagged(String flag) {
+        String xml = "<Env><AppHdr><CpyDplct>" + flag + "</CpyDplct></AppHdr>" + Shorthand.message("", "") + "</Env>";
+        assertTrue(Shorthand.first(Pacs008.read(xml.getBytes(UTF_8), null, 1))
+                .identity()
+                .isFlagged());
     }
 
     @Test
@@ -223,6 +280,10 @@ class DeciderTest {
         return "<TxId>" + text + "</TxId>";
     }
 
+    private Instruction dated(String ids, String when) {
+        return when.contains("T") ? read(ids, "founder", when, "") : read(ids, "founder", "", when);
+    }
+
     private Instruction fresh(String ids, String created) {
         return read(ids, "founder", created, "2027-01-08");
     }
@@ -231,6 +292,7 @@ class DeciderTest {
         String words = agent.equals("founder") ? "member=" + genesis.roster().nameOfBank(0) : "bic=" + agent;
         String header = "<CreDtTm>%s</CreDtTm><IntrBkSttlmDt>%s</IntrBkSttlmDt>".formatted(created, date);
         String xml = Shorthand.message(header, "<PmtId>" + ids + "</PmtId>" + Shorthand.agent("DbtrAgt", words));
+        if (isFlagged) xml = "<Env><AppHdr><PssblDplct>true</PssblDplct></AppHdr>" + xml + "</Env>";
         Message.Transaction read = Shorthand.first(Pacs008.read(new ByteArrayInputStream(xml.getBytes(UTF_8)), 1));
         return new Instruction(
                 read.identity(),

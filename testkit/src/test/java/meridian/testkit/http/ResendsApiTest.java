@@ -34,6 +34,17 @@ class ResendsApiTest extends MessagesOverHttp {
     }
 
     @Test
+    void aCopyThatHasGainedAUetrIsNotPaidAgain() throws Exception {
+        String first = send(pacs008("plain", withIds(20, "<TxId>TX-20</TxId>")));
+        String copy = send(pacs008("tracked", withIds(20, "<TxId>TX-20</TxId><UETR>" + randomUUID() + "</UETR>")));
+
+        assertEquals(List.of("PDNG possible_duplicate"), statusesWithReasons(copy));
+        assertTrue(
+                copy.contains("already applied at " + field(first, "ClrSysRef").getFirst()), copy);
+        assertEquals("1001.00", balance("B02-20"));
+    }
+
+    @Test
     void theSameTxIdOnAnotherDateOrOfAnotherAgentIsAnotherPayment() throws Exception {
         String sent = withIds(3, "<TxId>1</TxId>");
         for (String date : List.of("2026-01-05", "2026-01-06")) {
