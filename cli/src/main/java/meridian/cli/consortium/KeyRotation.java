@@ -51,7 +51,7 @@ final class KeyRotation {
         if (keepsOld && isOnlyOne) throw new CommandFailure("a bank has one key of that kind, so none can be kept");
         if (!keepsOld && !isOnlyOne) requireGatewaysToRead(kind);
         // A gateway reloads both of its keys or neither. So if both are out of force, neither can be replaced alone.
-        Change.KeyKind other = kind == Change.KeyKind.PAYMENT ? Change.KeyKind.GATEWAY : Change.KeyKind.PAYMENT;
+        Change.KeyKind other = partnerOf(kind);
         boolean takesOther = !isOnlyOne && own.holdsKeyOutOfForce(other, roster()) && isReadHere(other);
         if (takesOther) {
             if (!keepsOld) requireGatewaysToRead(other);
@@ -103,7 +103,17 @@ final class KeyRotation {
         if (kind == Change.KeyKind.PAYMENT) SaltFile.attach(own.name(), key.file());
         Terminal.out().println(key.file() + " holds the key " + fresh);
         if (isOnlyOne(kind)) return;
-        reloadGateways(kind).forEach((gateway, inUse) -> {
+        Map<Entry, PublicKey> reloaded;
+        try {
+            reloaded = reloadGateways(kind);
+        } catch (CommandFailure refusal) {
+            // Without its gateway key and a node, a bank cannot read the roster that would tell.
+            throw new CommandFailure(
+                    refusal.getMessage() + ". A gateway takes up both of its keys or neither, so if the "
+                            + Json.nameOf(partnerOf(kind)) + " key is out of force too, replace it in the same way",
+                    refusal);
+        }
+        reloaded.forEach((gateway, inUse) -> {
             if (!inUse.equals(fresh))
                 Terminal.note(gateway + " still uses the key " + inUse + ": give it a copy of " + key.file());
         });
@@ -111,6 +121,10 @@ final class KeyRotation {
                 .filter(old -> !old.equals(fresh))
                 .forEach(old -> Terminal.note("Once every gateway has the new key, run 'meridian bank revoke-key " + old
                         + " --out FILE', and have that enacted"));
+    }
+
+    private static Change.KeyKind partnerOf(Change.KeyKind kind) {
+        return kind == Change.KeyKind.PAYMENT ? Change.KeyKind.GATEWAY : Change.KeyKind.PAYMENT;
     }
 
     private static boolean isOnlyOne(Change.KeyKind kind) {

@@ -72,6 +72,21 @@ class SignedElsewhereTest {
     }
 
     @Test
+    void aBankThatHasRevokedBothItsKeysIsToldThatItsGatewayNeedsBothAnew() throws Exception {
+        Path bank = OwnFolder.of(ledger.files(), "B02", root);
+        enact(bank, "bank revoke-key " + keyIn(bank.resolve("banks/B02/payment.key")));
+        enact(bank, "bank revoke-key " + keyIn(bank.resolve("banks/B02/gateway.key")));
+
+        enact(bank, "bank rotate-key payment");
+        Result halfway = at(bank, "bank rotate-key payment --enacted");
+        enact(bank, "bank rotate-key gateway");
+        at(bank, "bank rotate-key gateway --enacted").succeeded();
+
+        at(bank, "pay B02-1 B01-1 1.00").succeeded();
+        halfway.failedWith("if the gateway key is out of force too, replace it in the same way");
+    }
+
+    @Test
     void theGenesisAndTheKeyAreEnoughToApproveAndToReplaceThatKey() throws Exception {
         Path safe = Files.createDirectory(root.resolve("safe"));
         Path key = Files.move(fileOf("banks/B03/governance.key"), safe.resolve("governance.key"));
