@@ -16,3 +16,9 @@ cost 21 s, a name's second address was never dialled, and a node refused a group
 The JDK removes all log handlers in a shutdown hook of its own, which would silence a planned stop. Ours adds itself again when it is closed.
 
 **Tests.** `LogQueueTest`, `NamedPeersTest`, `HostNamesTest`, `MountedSecretsTest`, `JvmFlagsTest`, `LivenessTest` and `OrdinaryHostsTest`.
+
+## The log at SIGTERM
+
+The JDK's log manager removes every handler in a shutdown hook of its own, which runs beside ours. We first had the handler put itself back
+when it was closed. That left a gap between the two, and on a busy machine `OrdinaryHostsTest` lost the line `asked to stop` in it. An audit record
+could have gone the same way. `LastingLogs` is a manager that removes nothing.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import meridian.cli.CommandFailure;
+import meridian.server.process.LastingLogs;
 
 /// The JVM flags for one process: its role's set for a host of its own or for a shared one, or the sandbox's small set.
 /// The size of the ledger decides only the heap.
@@ -71,6 +72,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
             "-XX:+UseCompactObjectHeaders",
             // Otherwise a log that nobody reads would hold the JVM's own lines, and every thread with them.
             "-Xlog:async",
+            "-Djava.util.logging.manager=" + LastingLogs.class.getName(),
             // Netty would set up the flight recorder at every start, for events about its buffers.
             "-Dio.netty.jfr.enabled=false",
             // Its sampled stack traces are 1% of the threads that banks wait for.

@@ -83,11 +83,8 @@ public final class JsonLog extends Formatter {
             LINES.flush();
         }
 
-        /// The JDK removes every handler on SIGTERM, when a planned stop still has things to say.
         @Override
-        public void close() {
-            Logger.getLogger("").addHandler(this);
-        }
+        public void close() {}
     }
 
     private static final class Printed extends OutputStream {

@@ -1,5 +1,8 @@
 package meridian.testkit.live;
 
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -84,7 +87,8 @@ class EditedSettingsTest {
         Files.writeString(elsewhere.resolve("directory.csv"), "type,identifier,target\niban,no IBAN,B02-1\n");
         cluster.run("down").succeeded();
         edit(GATEWAY, settings -> settings.put("genesis", genesis.toString()));
-        Path message = Files.writeString(dir.resolve("message.xml"), "<Document/>");
+        Path message = Files.writeString(
+                dir.resolve("message.xml"), pacs008("any", transaction(randomUUID(), "B01-1", "B02-1", "1")));
 
         cluster.run("submit --dry-run", message)
                 .failedWith(elsewhere.resolve("directory.csv").toString());
