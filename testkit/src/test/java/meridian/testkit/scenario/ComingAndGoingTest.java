@@ -7,11 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
+import meridian.client.Status;
+import meridian.client.Turn;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -59,6 +64,47 @@ class ComingAndGoingTest {
 
         assertTrue(calls.stream().allMatch(call -> call.isDone() && call.join().isApplied()));
         assertEquals(1, second.takeovers());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsAChainOfRequestsWhoseEarlierOnesTheOldWriterFinished(boolean atTheSpare) {
+        SimGateway second = addSpare();
+        for (int i = 1; i <= 100; i++) {
+            if (i == 30) first.handOver();
+            calls.add((atTheSpare ? second : first).submit(transfer(), turn(i), ofMillis(500)));
+            consortium.runFor(ofMillis(10));
+        }
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(1, second.takeovers());
+        List<Answer> answers = calls.stream().map(CompletableFuture::join).toList();
+        assertEquals(100, answers.stream().filter(Answer::isApplied).count());
+        var inLedgerOrder = Comparator.comparingLong(Answer::height).thenComparingInt(Answer::index);
+        assertEquals(answers.stream().sorted(inLedgerOrder).toList(), answers);
+    }
+
+    /// A gateway that is opening answers from its index, whether or not it is that request's turn.
+    @Test
+    void aRequestThatWasOnlyReplayedLetsNoneOvertakeAnEarlierOneThatWasLost() {
+        Operation paid = transfer();
+        consortium.awaitCertificate(bank.submit(paid));
+        consortium.runFor(ofSeconds(1));
+        var slow = consortium.network().hold(sent -> sent.carries(ClientMessage.Submit.class));
+        var _ = first.core().takeOver(ofSeconds(5));
+        consortium.runFor(ofMillis(100));
+        var replay = first.submit(paid, turn(2), ofSeconds(1));
+        consortium.await("the replay", replay::isDone);
+        assertTrue(replay.join().isApplied());
+        slow.end();
+
+        var next = first.submit(transfer(), turn(3), ofSeconds(3));
+        consortium.await("its timeout", next::isDone);
+        assertEquals(Status.PENDING, next.join().status());
+    }
+
+    private static Turn turn(int number) {
+        return new Turn(new UUID(0, number), number == 1 ? null : new UUID(0, number - 1));
     }
 
     @Test

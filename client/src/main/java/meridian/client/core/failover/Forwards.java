@@ -172,8 +172,9 @@ final class Forwards {
             next.forwarded();
             var operations = new Bytes(next.operations());
             long leftNanos = leftUntil(next.deadlineNanos());
+            var turn = callers.finished().turnOf(next);
             line.send(Errand.encode(
-                    new Errand.Submit(number, leftNanos, next.turn(), next.await(), next.answered(), operations)));
+                    new Errand.Submit(number, leftNanos, turn, next.await(), next.answered(), operations)));
         }
     }
 

@@ -190,6 +190,7 @@ public final class Spare {
     public void restarted() {
         turnTo(null);
         forwards.forgetOutcomes();
+        tenure.writes().callers().finished().forget();
     }
 
     public void deposed() {

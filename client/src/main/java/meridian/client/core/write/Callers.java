@@ -20,6 +20,7 @@ public final class Callers {
     private final Wishes wishes;
     private final StageCounter stages = new StageCounter(Stage.AT_GATEWAY);
     private final LinkedHashSet<Submission> waiting = new LinkedHashSet<>();
+    private final FinishedTurns finished = new FinishedTurns();
     private int operations;
     private int takingEarly;
     private boolean sweepPlanned;
@@ -36,6 +37,10 @@ public final class Callers {
 
     public Wishes wishes() {
         return wishes;
+    }
+
+    public FinishedTurns finished() {
+        return finished;
     }
 
     /// Safe on any thread.
@@ -78,6 +83,7 @@ public final class Callers {
         submission.endIfSpareMustHear();
         if (submission.isAnswered()) {
             if (waiting.remove(submission)) count(submission, -1);
+            finished.answered(submission);
             submission.handBack();
         } else if (waiting.add(submission)) {
             count(submission, 1);

@@ -8,19 +8,19 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.UUID;
 import meridian.client.Turn;
+import org.jspecify.annotations.Nullable;
 
 /// The labelled writes that one life of a gateway has accepted, and those that wait for them: see [Turn]. A new life
 /// knows no label, since its opening may have voided the writes.
 final class Turns {
-    private static final int REMEMBERED_LABELS = 4096;
+    static final int REMEMBERED_LABELS = 4096;
 
     private final SequencedSet<UUID> accepted = new LinkedHashSet<>();
 
     /// Bounded like all callers who wait.
     private final Map<UUID, List<Submission>> waitingFor = new LinkedHashMap<>();
 
-    boolean hasCome(Submission submission) {
-        Turn turn = submission.turn();
+    boolean hasCome(@Nullable Turn turn) {
         return turn == null || turn.after() == null || accepted.contains(turn.after());
     }
 

@@ -203,7 +203,7 @@ public final class Writes {
     /// One whose turn has not come waits, unless nothing new is accepted anyway.
     private List<Submission> admitInTurn(Submission submission) {
         Denial denial = denial();
-        boolean isItsTurn = turns.hasCome(submission);
+        boolean isItsTurn = turns.hasCome(callers.finished().turnOf(submission));
         if (denial != null) turnAwayThoseOutOfTurn(denial);
         if (tenure.state() != WRITING) return List.of();
         if (!isItsTurn && denial == null) turns.await(submission);
