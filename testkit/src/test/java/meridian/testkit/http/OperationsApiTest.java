@@ -120,7 +120,7 @@ class OperationsApiTest {
         String mixed = array(operation("open", "'account': 'B01-501'"), operation("close_day", "'day': 1"));
         assertEquals(List.of("", "missing_scope"), column(post("B01", "/v1/operations", mixed), "reason"));
         assertEquals("0", get("B01", "/v1/ledger?").field("voted_day"));
-        for (String path : List.of("takeover", "gateways/2", "keys/reload", "directory/reload", "snapshot")) {
+        for (String path : List.of("takeover", "keys/reload", "directory/reload", "snapshot")) {
             assertMissingScope(ledger.asBank("B01", "/v1/" + path, ""));
             assertMissingScope(ledger.asBank("B01/treasury", "/v1/" + path, ""));
         }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /// A flood that let up, or whose batches could not apply, would make the ledger look better than it is.
 class BatchStreamTest {
-    private static final ChainHead OPENED = new ChainHead(1, Hash.ZERO, Hash.ZERO);
+    private static final ChainHead OPENED = new ChainHead(1, new Hash(1, 1, 1, 1), new Hash(1, 1, 1, 1));
     private static final long SECOND = 1_000_000_000;
 
     private final BatchStream stream = new BatchStream(
