@@ -50,6 +50,14 @@ The limits claimed that every copy which pays twice looks like a second payment.
 The first two answer `PDNG` and not `RJCT`: their own id stays unused, and a copy with another header could pay under it. A copy that *loses*
 its UETR could be found only if each payment also used up the id of its `TxId`, which doubles the operations.
 
+## What an eased test had hidden
+
+`IdentityTest` first paid twice on upgraded seeds, and was made to alter only well-aged messages. With every copy altered, 60 seeds gave 240 such
+transactions. All but three were limits: 3.0.0's own keys at a gateway that had not learnt of the switch, and a UETR under way. The three were a bug.
+A gateway that has restarted takes the ledger for unswitched until it has a proof, and went on if its caller's timeout ran out first. A UETR with
+`bank:NAME` needed no proof, so it paid there, two days after the switch, what the register's bank had paid by the BIC beside it. Now every identifier
+must fix the bank. The test spares a copy only those limits.
+
 ## What the model does not show
 
 Its steps are atomic, and a gateway looks before it writes. Two *different* ids of one transaction can therefore both pay if the copies

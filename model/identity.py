@@ -41,6 +41,7 @@ WEAKENINGS = {
     "gained": "a UETR's TxId is not looked up",
     "former": "former ids are not looked up",
     "ahead": "before the cut-over a gateway pays what is stamped after the ledger time that it has proven",
+    "named": "before the cut-over a UETR need not wait if any one identifier fixes its bank",
     "behind": "before the cut-over a gateway does not look the new id up",
     "standing": "before the cut-over a bank pays for an agent that it has not won",
     "stamp": "the cut-over ignores CreDtTm",
@@ -226,7 +227,8 @@ class World:
         _, as_of, is_switched = self.copies[bank]
         if is_switched:
             return tx.date() <= as_of // DAY + 1 or self.without == "horizon"
-        is_fixed = tx.kind == "uetr" and tx.agent() == tx.debtor and self.fixed_payer(tx.debtor) is not None
+        fixed = [self.fixed_payer((name,)) == bank for name in tx.debtor]
+        is_fixed = tx.kind == "uetr" and tx.agent() == tx.debtor and (any if self.without == "named" else all)(fixed)
         return tx.date() <= as_of // DAY + 1 and (is_fixed or tx.stamps()[0] <= as_of or self.without == "ahead")
 
     def is_surely_older(self, tx: Tx, time: int) -> bool:
@@ -336,6 +338,10 @@ class World:
                 return self.finds(tx, first)
         if tx.date() != first.date():
             return False
+        for unaware, other in ((earlier, later), (later, earlier)):
+            is_late = self.cut is not None and unaware.tx.stamps()[0] > self.cut
+            if is_late and unaware.by_old_rules and not other.by_old_rules and other.listed & set(unaware.tx.agent()):
+                return tx.kind == "uetr" and not unaware.is_of_old_build
         if later.by_old_rules:
             return earlier.by_old_rules and tx.debtor == first.debtor and tx.former_id() == first.former_id()
         if tx.kind == "neither" and tx.flagged:

@@ -94,9 +94,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     /// bank.
     long provenMsNeededBy(Identity identity) {
         boolean neverChanges = identity.hasUetr()
-                && payers.bankFixedBy(identity.debtorAgent()) == bank
-                && payers.bankFixedBy(identity.payerAgent()) == bank;
-        return neverChanges ? Long.MIN_VALUE : ageOf(identity).earliestMs();
+                && payers.isWhollyFixedAt(bank, identity.debtorAgent())
+                && payers.isWhollyFixedAt(bank, identity.payerAgent());
+        // With no stamp it waits for any proof at all.
+        return neverChanges ? Long.MIN_VALUE : Math.max(1, ageOf(identity).earliestMs());
     }
 
     private Decision decide(Instruction sent, UUID id) {

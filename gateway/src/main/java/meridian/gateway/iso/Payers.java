@@ -66,6 +66,13 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return name == null || agent.restsOnSharedBic(genesis.roster(), roster) ? NONE : indexOf(name);
     }
 
+    /// Whether each of its identifiers fixes this bank, so that no register can give any of them to another.
+    boolean isWhollyFixedAt(int bank, Agent agent) {
+        return bankFixedBy(agent) == bank
+                && (agent.bic().isEmpty() || bankFixedBy(new Agent(agent.bic(), "", "")) == bank)
+                && agent.members().stream().allMatch(member -> bankFixedBy(new Agent("", member.id(), "")) == bank);
+    }
+
     /// Whether it is a founder by its own name or BIC, which every release has paid at that bank alone.
     boolean isFounder(Agent agent) {
         return bankFixedBy(agent) >= 0

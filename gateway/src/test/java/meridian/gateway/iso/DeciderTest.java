@@ -51,6 +51,7 @@ class DeciderTest {
     private @Nullable CutOver cutOver = new CutOver(100, NOON);
     private @Nullable ZoneId zone;
     private boolean isFlagged;
+    private long provenMs = NOON;
 
     DeciderTest() throws IOException {}
 
@@ -92,6 +93,22 @@ class DeciderTest {
             String name, String agent, String created, String expected) {
         cutOver = null;
         assertEquals(expected, said(read(name.equals("UETR") ? UETR : txId("T"), agent, created, "2027-01-08")));
+    }
+
+    /// It has restarted, and cannot tell that the rules switched long ago. Another bank may have paid by the BIC.
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        member=$0,                   2027-01-08T12:00:01Z, pay
+        member=bank:$0,              '',                   pay
+        bic=MOVEDEFF member=bank:$0, 2027-01-08T12:00:01Z, not_yet_due
+        bic=MOVEDEFF member=$0,      2027-01-08T12:00:01Z, not_yet_due
+        bic=WONNDEFF,                '',                   not_yet_due
+        """)
+    void aGatewayThatHasProvenNothingPaysOnlyWhatNoRegisterCanGiveToAnother(
+            String agent, String created, String expected) {
+        cutOver = null;
+        provenMs = 0;
+        assertEquals(expected, said(read(UETR, agent, created, "2027-01-08")));
     }
 
     @Test
@@ -273,7 +290,7 @@ class DeciderTest {
                                 AgentKey.bic("MOVEDEFF"),
                                 LocalDate.of(2027, 1, 10),
                                 genesis.roster().nameOfBank(1))));
-        return new Payers(genesis, genesis.roster(), new AgentView(register, cutOver, NOON));
+        return new Payers(genesis, genesis.roster(), new AgentView(register, cutOver, provenMs));
     }
 
     private static String txId(String text) {
@@ -289,7 +306,8 @@ class DeciderTest {
     }
 
     private Instruction read(String ids, String agent, String created, String date) {
-        String words = agent.equals("founder") ? "member=" + genesis.roster().nameOfBank(0) : "bic=" + agent;
+        String spelled = agent.equals("founder") ? "member=$0" : agent.contains("=") ? agent : "bic=" + agent;
+        String words = spelled.replace("$0", genesis.roster().nameOfBank(0));
         String header = "<CreDtTm>%s</CreDtTm><IntrBkSttlmDt>%s</IntrBkSttlmDt>".formatted(created, date);
         String xml = Shorthand.message(header, "<PmtId>" + ids + "</PmtId>" + Shorthand.agent("DbtrAgt", words));
         if (isFlagged) xml = "<Env><AppHdr><PssblDplct>true</PssblDplct></AppHdr>" + xml + "</Env>";

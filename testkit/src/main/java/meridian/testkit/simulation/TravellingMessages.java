@@ -1,5 +1,6 @@
 package meridian.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.STATUS_IS_OF_WHAT_WAS_SENT;
 
 import java.time.Duration;
@@ -13,9 +14,11 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Amount;
 import meridian.testkit.simulation.MessageDesk.Listing;
 import meridian.testkit.simulation.machine.Dice;
+import org.jspecify.annotations.Nullable;
 
 /// Sends copies of transactions to any gateway of any bank, each of which takes the debtor for its own. A copy differs
 /// only as `docs/resends.md` allows, so no transaction may be paid twice, or both paid and rejected. The amount of the
@@ -28,6 +31,7 @@ public final class TravellingMessages {
 
     public static final int PAYEE = 1;
 
+    private static final long UNDER_WAY_MS = 10_000;
     private static final Pattern STATUS = Pattern.compile("<TxSts>(\\w+)<(?:.*<ClrSysRef>([^<]+))?");
 
     private enum Kind {
@@ -37,15 +41,14 @@ public final class TravellingMessages {
     }
 
     /// @param bic empty for the founder that is bank 0
-    /// @param isOld whether it was made before every gateway knew of the cut-over
-    private record Original(
-            int number, Kind kind, String bic, LocalDate date, Instant created, boolean isFlawed, boolean isOld) {}
+    private record Original(int number, Kind kind, String bic, LocalDate date, Instant created, boolean isFlawed) {}
 
     private final Consortium consortium;
     private final Dice dice;
     private final List<Original> originals = new ArrayList<>();
     private final Map<Original, String> places = new HashMap<>();
     private final Map<Original, String> finalStatuses = new HashMap<>();
+    private @Nullable CutOver cutOver;
 
     public TravellingMessages(Consortium consortium, Dice dice) {
         this.consortium = consortium;
@@ -53,7 +56,7 @@ public final class TravellingMessages {
     }
 
     /// Makes one more, whose debtor's agent is one of these BICs or a founder.
-    public void invent(List<String> bics, long nowMs, boolean isOld) {
+    public void invent(List<String> bics, long nowMs) {
         if (originals.size() == MOST) return;
         originals.add(new Original(
                 originals.size(),
@@ -61,22 +64,51 @@ public final class TravellingMessages {
                 dice.chance(0.25) ? "" : dice.pick(bics),
                 AgentRegister.dayOf(nowMs).plusDays(dice.chance(0.7) ? 0 : dice.nextInt(4)),
                 Instant.ofEpochMilli(nowMs),
-                dice.chance(0.1),
-                isOld));
+                dice.chance(0.1)));
     }
 
-    /// An old one is altered only if it was made before `agedMs`, so that it shows its age
-    public void sendCopy(long nowMs, long agedMs) {
+    /// One from before the cut-over is spared three changes, each a limit in `docs/resends.md`: a new stamp,
+    /// any new key at a gateway that still goes by the old rules, and another spelling of the agent of a UETR
+    /// that was under way.
+    public void sendCopy(long nowMs) {
         if (originals.isEmpty()) return;
         Original original = dice.chance(0.4) ? originals.getLast() : dice.pick(originals);
-        boolean mayAlter = !original.isOld || original.created.toEpochMilli() < agedMs;
-        Instant created = !original.isOld && dice.chance(0.4) ? Instant.ofEpochMilli(nowMs) : original.created;
-        String messageId = mayAlter && original.kind != Kind.NEITHER && dice.chance(0.4) ? "again" : "first";
-        String named =
-                mayAlter && !original.bic.isEmpty() && dice.chance(0.2) ? "bank:" + dice.pick(consortium.banks()) : "";
+        SimGateway gateway = dice.pick(dice.pick(consortium.banks()).gateways());
+        boolean isOld = isOld(original);
+        boolean mayAlter = !isOld || cutOverAt(gateway) != null;
+        boolean mayRespell = mayAlter && !(isOld && original.kind == Kind.UETR && wasUnderWay(original));
+        Instant created = !isOld && dice.chance(0.4) ? Instant.ofEpochMilli(nowMs) : original.created;
+        boolean mayRebulk = original.kind == Kind.UETR || (original.kind == Kind.TX_ID && mayAlter);
+        String messageId = mayRebulk && dice.chance(0.4) ? "again" : "first";
+        String named = mayRespell && !original.bic.isEmpty() && dice.chance(0.2)
+                ? "bank:" + dice.pick(consortium.banks())
+                : "";
         String message = xml(original, messageId, created, " ".repeat(1 + dice.nextInt(2)), named);
         Duration timeout = dice.chance(0.7) ? Duration.ofSeconds(1) : dice.millis(1, 50);
-        post(original, dice.pick(dice.pick(consortium.banks()).gateways()), message, timeout, named.isEmpty());
+        post(original, gateway, message, timeout, named.isEmpty());
+    }
+
+    /// Null until some gateway has known of it.
+    public @Nullable CutOver cutOver() {
+        for (SimBank bank : consortium.banks()) {
+            for (SimGateway gateway : bank.gateways()) {
+                if (cutOver == null) cutOver = cutOverAt(gateway);
+            }
+        }
+        return cutOver;
+    }
+
+    private static @Nullable CutOver cutOverAt(SimGateway gateway) {
+        return gateway.isUp() ? gateway.core().agents().cutOver() : null;
+    }
+
+    private boolean isOld(Original original) {
+        CutOver known = cutOver();
+        return known == null || (!known.isNone() && original.created.toEpochMilli() <= known.timeMillis());
+    }
+
+    private boolean wasUnderWay(Original original) {
+        return original.created.toEpochMilli() >= requireNonNull(cutOver).timeMillis() - UNDER_WAY_MS;
     }
 
     /// Sends each as it was made to every bank.
@@ -95,7 +127,7 @@ public final class TravellingMessages {
     /// The new ones that have no final status. An old one may be held for good.
     public List<String> undecided() {
         return originals.stream()
-                .filter(each -> !each.isOld && !finalStatuses.containsKey(each))
+                .filter(each -> !isOld(each) && !finalStatuses.containsKey(each))
                 .map(Original::toString)
                 .toList();
     }

@@ -51,7 +51,6 @@ class IdentityTest {
         private final Dice dice;
         private final TravellingMessages messages;
         private long proposals;
-        private long agedMs;
 
         Run(long seed) {
             isUpgraded = seed % 2 == 0;
@@ -76,7 +75,7 @@ class IdentityTest {
                 beginDay(day);
                 if (day > DAYS) continue;
                 register(List.of(dice.pick(BICS)), AgentRegister.firstDayWithNotice(ledgerMillis()));
-                play(false);
+                play();
             }
 
             for (int round = 0; round < 3; round++) {
@@ -91,24 +90,19 @@ class IdentityTest {
         /// Some messages are well before the switch, and some are under way through it.
         private void upgrade() {
             BICS.forEach(this::winAsTheThirdReleaseDid);
-            play(true);
-            long aged = ledgerMillis();
+            play();
             consortium.runFor(ofSeconds(10));
             enact(new Change.SwitchRules(3, consortium.height() + 20));
             register(REGISTERED, AgentEntry.EARLIEST);
-            play(true);
-            for (SimBank bank : consortium.banks()) {
-                for (SimGateway gateway : bank.gateways())
-                    consortium.await(
-                            "the cut-over", () -> gateway.core().agents().cutOver() != null);
-            }
-            agedMs = aged;
+            play();
+            consortium.await("the cut-over", () -> messages.cutOver() != null);
+            play();
         }
 
-        private void play(boolean isOld) {
+        private void play() {
             for (int step = 0; step < 60; step++) {
-                if (step % 25 == 0) messages.invent(BICS, ledgerMillis(), isOld);
-                messages.sendCopy(ledgerMillis(), agedMs);
+                if (step % 25 == 0) messages.invent(BICS, ledgerMillis());
+                messages.sendCopy(ledgerMillis());
                 if (dice.chance(0.05)) strike(dice.pick(consortium.banks()));
                 consortium.runFor(dice.millis(0, 60));
             }
