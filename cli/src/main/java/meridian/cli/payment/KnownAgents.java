@@ -2,6 +2,8 @@ package meridian.cli.payment;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ConfirmedRoster;
 import meridian.gateway.iso.AgentsJson;
@@ -14,10 +16,15 @@ final class KnownAgents {
 
     /// That of a gateway here, or else of the genesis. It counts as of tomorrow, since a gateway brings its own up to
     /// date before it decides, and waits for the ledger's clock.
-    static AgentView within(Duration limit, Cluster cluster) throws IOException {
-        AgentView known = ConfirmedRoster.firstAnswer(cluster, "/v1/agents", limit)
-                .map(body -> AgentsJson.read(Json.parse(body)))
-                .orElse(AgentView.of(cluster.genesis()));
+    ///
+    /// @param isNeeded whether the genesis will not do, since rows that the register may overrule would pick payees
+    static AgentView within(Duration limit, Cluster cluster, boolean isNeeded) throws IOException {
+        Optional<byte[]> body = ConfirmedRoster.firstAnswer(cluster, "/v1/agents", limit);
+        if (body.isEmpty() && isNeeded) {
+            throw new CommandFailure("no gateway here gave the ledger's register of agents, so nothing was sent;"
+                    + " submit the file again once one of this release sees a quorum");
+        }
+        AgentView known = body.isEmpty() ? AgentView.of(cluster.genesis()) : AgentsJson.read(Json.parse(body.get()));
         long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
         return new AgentView(known.register(), known.cutOver(), tomorrow);
     }

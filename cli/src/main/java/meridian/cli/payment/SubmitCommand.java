@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
 import meridian.cli.Subcommand;
@@ -24,8 +26,8 @@ import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Document.Unhandled;
 import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.Payers;
-import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.agent.AgentView;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Roster;
 import meridian.server.process.SettingsFile;
@@ -130,15 +132,17 @@ public final class SubmitCommand implements Subcommand {
         return used.isEmpty() ? cluster.genesisFile().resolveSibling(Directory.NAME) : used.getFirst();
     }
 
-    /// The shortest that any of the folder's gateways has, so that a file settles no later than its message would.
-    private static Duration instantLimitOf(Cluster cluster) {
+    /// The shortest limit that any of the folder's gateways has, so that a file settles no later than its message
+    /// would, and the zone if they agree on one.
+    private static IsoSettings settingsOf(Cluster cluster) {
         return cluster.gatewayProcesses().stream()
                 .map(cluster::settingsOf)
                 .filter(Files::exists)
                 .map(file -> SettingsFile.parse(file, "bad_settings", bytes -> IsoSettings.fromJson(Json.parse(bytes))))
-                .map(IsoSettings::instantLimit)
-                .min(Duration::compareTo)
-                .orElse(Route.INSTANT_LIMIT);
+                .reduce((one, other) -> new IsoSettings(
+                        Collections.min(List.of(one.instantLimit(), other.instantLimit())),
+                        Objects.equals(one.stampZone(), other.stampZone()) ? one.stampZone() : null))
+                .orElse(IsoSettings.DEFAULT);
     }
 
     private PaymentFile read(Cluster cluster, KnownRoster known, Spellings spellings) throws IOException {
@@ -148,12 +152,15 @@ public final class SubmitCommand implements Subcommand {
             Document document = TransferXml.parse(file, in);
             // Gateways that could not confirm the roster are not waited for again.
             Duration limit = known.isCurrent() ? Duration.ofSeconds(timeoutSeconds) : Duration.ZERO;
+            Directory directory = Directory.read(directoryOf(cluster), known.roster());
+            AgentView agents = KnownAgents.within(limit, cluster, !dryRun && directory.listsAgents());
+            IsoSettings settings = settingsOf(cluster);
             var translator = new Translator(
-                    Directory.read(directoryOf(cluster), known.roster()),
-                    new Payers(cluster.genesis(), known.roster(), KnownAgents.within(limit, cluster)),
-                    instantLimitOf(cluster),
+                    directory,
+                    new Payers(cluster.genesis(), known.roster(), agents),
+                    settings.instantLimit(),
                     System.currentTimeMillis());
-            return new TransferXml(document, translator, spellings);
+            return new TransferXml(document, translator, settings.stampZone(), spellings);
         }
     }
 

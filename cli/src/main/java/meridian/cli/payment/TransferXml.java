@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -52,6 +53,7 @@ final class TransferXml implements PaymentFile {
     private final List<Unhandled> unhandled;
     private final List<Payment> payments;
     private final Payers payers;
+    private final Past past;
     private final Spellings spellings;
 
     /// What a gateway has added to a row's answer.
@@ -60,7 +62,8 @@ final class TransferXml implements PaymentFile {
     private final Set<String> advised = new HashSet<>();
     private boolean keepsExtras;
 
-    TransferXml(Document document, Translator translator, Spellings spellings) {
+    TransferXml(Document document, Translator translator, @Nullable ZoneId stampZone, Spellings spellings) {
+        past = new Past(Past.ASSUMED.hasWon(), Past.ASSUMED.startedMs(), stampZone);
         unhandled = document.unhandled();
         payments = translator.translate(document.messages());
         payers = translator.payers();
@@ -134,7 +137,7 @@ final class TransferXml implements PaymentFile {
         Payment payment = payments.get(row);
         int bank = payment.bankToAsk();
         Instruction sent = bank < 0 ? payment.instructionAt(bank) : payment.instructionToSend();
-        return new Decider(payers, bank, Rejecting.PERMANENT, Past.ASSUMED).decide(sent);
+        return new Decider(payers, bank, Rejecting.PERMANENT, past).decide(sent);
     }
 
     @Override

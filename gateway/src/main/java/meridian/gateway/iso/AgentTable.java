@@ -52,8 +52,7 @@ final class AgentTable {
     }
 
     /// A bank's rows with no agent were written for the identifiers that it had. So none becomes its only one by a
-    /// move,
-    /// whether that brings it or takes another away.
+    /// move, whether that brings it or takes another away.
     private void noteMoves(AgentKey key, AgentRegister register, LocalDate day) {
         String first = register.bankOn(key, AgentEntry.EARLIEST);
         String present = register.bankOn(key, day);

@@ -111,6 +111,11 @@ public final class Directory {
         return new Directory(rows, changes, known);
     }
 
+    /// Whether it has a `bic` or `member` row.
+    public boolean listsAgents() {
+        return !agentRows().isEmpty();
+    }
+
     /// The last `bic` or `member` row of each identifier, also if that removes it.
     List<DirectoryRows.Agent> agentRows() {
         return agentRows(rows, changes);

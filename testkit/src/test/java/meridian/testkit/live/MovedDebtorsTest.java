@@ -47,6 +47,22 @@ class MovedDebtorsTest extends LiveMessages {
         assertEquals("100010.00", cluster.balance("B02-1"));
     }
 
+    /// The rows may be days ahead of the register, or behind it.
+    @Test
+    void submitPicksNoPayeeByRowsAloneWhileItCannotReadTheRegister() throws Exception {
+        list("bic,AAAADEFF,B04");
+        Path file = Files.writeString(
+                dir.resolve("blind.xml"),
+                pacs008("blind", transaction(randomUUID(), "B01-4", "B04-4", "10"))
+                        .replace(member("B04"), AGENT));
+        cluster.kill("gateway-1");
+        try {
+            cluster.run("submit --timeout 1", file).failedWith("register of agents, so nothing was sent");
+        } finally {
+            cluster.run("start gateway-1").succeeded();
+        }
+    }
+
     @Test
     void submitSaysWhereARejectedIdHasPaid() throws Exception {
         String sent = pacs008("redated", transaction(randomUUID(), "B01-2", "B02-2", "10"));
