@@ -106,9 +106,10 @@ public record ChangingKey(Path file) {
     private void putInPlace(Path other) throws IOException {
         Path target = DurableFiles.targetOf(file);
         if (target.resolveSibling("").equals(other.resolveSibling(""))) {
+            SecretFiles.shareLike(target, other);
             DurableFiles.move(other, target);
         } else {
-            DurableFiles.replace(target, Files.readAllBytes(other), SecretFiles.ownerOnly());
+            SecretFiles.replace(target, Files.readAllBytes(other));
             DurableFiles.delete(other);
         }
     }

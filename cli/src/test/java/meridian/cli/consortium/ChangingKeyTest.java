@@ -4,14 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import meridian.gateway.iso.SaltFile;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.transport.process.KeyFile;
+import meridian.transport.process.StartupException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,6 +74,52 @@ class ChangingKeyTest {
 
         assertEquals(fresh, KeyFile.read(target).key());
         assertFalse(key.hasNext());
+    }
+
+    @Test
+    void aKeyThatAGroupReadsIsReplacedByOneThatItCanRead() throws IOException {
+        var mounted = PosixFilePermissions.fromString("r--r-----");
+        Files.setPosixFilePermissions(file, mounted);
+        assumeTrue(isTaken(), "this process's group has other users");
+
+        key.next();
+        key.adoptOnTrial();
+        assertEquals(mounted, Files.getPosixFilePermissions(file));
+        key.undo();
+        SaltFile.keep("Alder", file);
+        SaltFile.attach("Alder", file);
+
+        assertEquals(mounted, Files.getPosixFilePermissions(file));
+        assertEquals(mounted, Files.getPosixFilePermissions(file.resolveSibling("Alder.salt")));
+    }
+
+    @Test
+    void aKeyThatRootReplacesStaysItsOwners() throws IOException {
+        assumeTrue(Files.getAttribute(file, "unix:uid").equals(0), "only root can give a file away");
+        Files.setAttribute(file, "unix:uid", 4321);
+
+        key.next();
+        key.adopt();
+
+        assertEquals(4321, Files.getAttribute(file, "unix:uid"));
+    }
+
+    @Test
+    void aKeyThatWasExposedIsReplacedByOneThatIsNot() throws IOException {
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+
+        key.next();
+        key.adopt();
+
+        assertEquals("rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
+    }
+
+    private boolean isTaken() {
+        try {
+            return !key.isLost();
+        } catch (StartupException exposed) {
+            return false;
+        }
     }
 
     @Test

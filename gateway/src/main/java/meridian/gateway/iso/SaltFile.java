@@ -11,7 +11,6 @@ import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.MalformedException;
-import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 
@@ -44,12 +43,17 @@ public final class SaltFile {
         if (isKept(file)) return;
         var _ = file.toFile().delete();
         SecretFiles.create(file, linesOf(secretsOf(bank, paymentKey)));
+        try {
+            SecretFiles.shareLike(paymentKey, file);
+        } catch (IOException e) {
+            throw new StartupException("bad_secret_file", "cannot give " + file + " its key's readers: " + e);
+        }
     }
 
     /// Puts the secrets into the key's own file. Call it once the payment key has been replaced.
     public static void attach(String bank, Path paymentKey) throws IOException {
         String text = keyLine(paymentKey) + "\n" + linesOf(secretsOf(bank, paymentKey)) + "\n";
-        DurableFiles.replace(paymentKey, text.getBytes(UTF_8), SecretFiles.ownerOnly());
+        SecretFiles.replace(paymentKey, text.getBytes(UTF_8));
     }
 
     private static List<Hash> secretsOf(String bank, Path paymentKey) {

@@ -59,7 +59,7 @@ public final class KeyFile {
 
     private static void rewrite(Path file, Stream<String> keyLines) throws IOException {
         String lines = keyLines.distinct().limit(1 + MOST_INHERITED).collect(Collectors.joining("\n", "", "\n"));
-        DurableFiles.replace(file, lines.getBytes(UTF_8), SecretFiles.ownerOnly());
+        SecretFiles.replace(file, lines.getBytes(UTF_8));
     }
 
     private static Stream<String> keyLines(Path file) {

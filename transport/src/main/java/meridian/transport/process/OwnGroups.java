@@ -39,6 +39,10 @@ record OwnGroups(long uid, Set<Long> gids, List<String> users, List<String> grou
         return Files.exists(Path.of(file)) ? Files.readAllLines(Path.of(file), ISO_8859_1) : List.of();
     }
 
+    boolean isRoot() {
+        return uid == ROOT;
+    }
+
     /// Whether the process is in this group, and the host lists no other user but root there. Root's own group is
     /// trusted as root is: some platforms run every container in it.
     boolean isAloneIn(long gid) {

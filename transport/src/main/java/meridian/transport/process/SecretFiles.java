@@ -27,6 +27,30 @@ public final class SecretFiles {
         }
     }
 
+    /// Replaces a secret in one step, by one that the same users can read. A symbolic link stays.
+    public static void replace(Path file, byte[] secret) throws IOException {
+        Path target = DurableFiles.targetOf(file);
+        Path draft = DurableFiles.draftOf(target);
+        DurableFiles.delete(draft);
+        DurableFiles.write(draft, secret, ownerOnly());
+        shareLike(target, draft);
+        DurableFiles.move(draft, target);
+    }
+
+    /// Lets those read a new secret who may read `model`, since an operator who replaces a key need not be the user
+    /// whose process reads it. An exposed model passes on its owner alone, and a missing one nothing.
+    public static void shareLike(Path model, Path secret) throws IOException {
+        if (!Files.exists(model)) return;
+        Set<PosixFilePermission> mode = Files.getPosixFilePermissions(model);
+        if (mode.contains(PosixFilePermission.GROUP_READ) && isMountedForThisProcess(model, mode)) {
+            Files.setAttribute(secret, "unix:gid", Files.getAttribute(model, "unix:gid"));
+            Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("r--r-----"));
+        }
+        if (OwnGroups.ofThisProcess().isRoot())
+            Files.setAttribute(secret, "unix:uid", Files.getAttribute(model, "unix:uid"));
+        DurableFiles.sync(secret);
+    }
+
     /// Reads a secret, without the white space around it. Refuses a file that other users can reach.
     public static String read(Path file) {
         try {
