@@ -46,6 +46,12 @@ public record Agent(String bic, String system, String memberId, String otherSche
         return memberId.isEmpty() ? List.of(other) : List.of(member, other);
     }
 
+    /// Whether this id only repeats its BIC, or fills the place of one.
+    boolean addsNothingBy(Member member) {
+        return member.id().equals("NOTPROVIDED")
+                || Identifiers.fullBic(member.id()).equals(bic);
+    }
+
     /// Its member ids as releases up to 3.0.0 read them.
     Agent inNoSystem() {
         return new Agent("", memberId, otherId);

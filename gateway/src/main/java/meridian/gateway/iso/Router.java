@@ -135,6 +135,7 @@ public record Router(Directory directory, String currency) {
         List<Member> members =
                 agent.members().stream().filter(each -> !table.isName(each)).toList();
         List<Member> telling = members.stream()
+                .filter(each -> !agent.addsNothingBy(each))
                 .filter(each -> !table.isOnlyMemberId(bank, each.id()) || !isClearWithNoSystem(each, bank, isOwn))
                 .toList();
         var cells = new ArrayList<String>();

@@ -102,6 +102,9 @@ class RouterTest {
         EUR | other=200000                            | id=1234             | $1-7
         EUR | bic=TESTGB22                            | id=1234             | $1-7
         EUR | bic=TESTGB22XXX                         | id=1234             | $1-7
+        EUR | bic=TESTGB22 other=TESTGB22XXX          | id=1234             | $1-7
+        EUR | bic=TESTGB22 other=NOTPROVIDED          | id=1234             | $1-7
+        EUR | bic=TESTGB22 other=TESTGB22LDS          | id=1234             | ambiguous_payee
         EUR | member=$1                               | id=1234             | $1-7
         EUR | member=bank:$1                          | id=1234             | $1-7
         EUR | bic=TESTGB22 system=GBDSC member=200000 | id=1234             | $1-7
