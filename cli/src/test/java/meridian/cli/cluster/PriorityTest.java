@@ -1,0 +1,30 @@
+package meridian.cli.cluster;
+
+import static meridian.cli.cluster.ProcessKind.CORE;
+import static meridian.cli.cluster.ProcessKind.GATEWAY;
+import static meridian.cli.cluster.ProcessKind.STANDBY;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PriorityTest {
+    private static final List<ProcessKind> WITH_A_GATEWAY = List.of(CORE, STANDBY, GATEWAY);
+
+    @Test
+    void nodesGiveWayToAGatewayWithWhichTheyShareFewCores() {
+        assertEquals(List.of(7, 7, 0), nicenesses(WITH_A_GATEWAY, 8));
+    }
+
+    @Test
+    void theyGiveWayToNothingOnARoomyHostOrWithoutAGateway() {
+        assertEquals(List.of(0, 0, 0), nicenesses(WITH_A_GATEWAY, 12));
+        assertEquals(List.of(0, 0), nicenesses(List.of(CORE, STANDBY), 4));
+    }
+
+    private static List<Integer> nicenesses(List<ProcessKind> host, int cores) {
+        return host.stream()
+                .map(kind -> Priority.niceness(kind, host, new Machine(cores, 64 << 10)))
+                .toList();
+    }
+}
