@@ -1,6 +1,5 @@
 package meridian.server.http;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -80,9 +79,9 @@ public final class HttpServer implements AutoCloseable {
     private void accept(Channel channel) {
         connections.add(channel);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(64, 2048, RequestReader.READ_BYTES));
         if (ssl != null) channel.pipeline().addLast(new HalfClosingTls(ssl.newEngine(channel.alloc()), handshakes));
         var decoder = new PausingDecoder();
+        channel.config().setRecvByteBufAllocator(decoder.readSizes());
         channel.pipeline()
                 .addLast(new HttpResponseEncoder(), decoder)
                 .addLast(new RequestReader(routes, limits, shares, lobby, channel, decoder));

@@ -3,16 +3,24 @@ package meridian.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.util.List;
 
 /// Netty's decoder, made to stop at any point. Not reading the socket is too coarse, since one read can hold
 /// thousands of them. Confined to the connection's thread.
+///
+/// A body of known length is read in large pieces, since a read costs more than its bytes. What has been read of it is
+/// passed on even in a pause, so those pieces are never held.
 final class PausingDecoder extends HttpRequestDecoder {
     /// What it tells the next handler.
     enum Event {
@@ -27,14 +35,33 @@ final class PausingDecoder extends HttpRequestDecoder {
     /// Of one request, with its trailers. Each takes over 100 bytes of memory, however short it is.
     static final int MAX_HEADERS = 100;
 
+    /// The most that one read brings of a body of known length.
+    static final int BODY_READ_BYTES = 128 << 10;
+
     private int headers;
+    private long bodyBytesLeft;
     private boolean paused;
     private boolean ended;
     private boolean discarding;
     private boolean hasDiscarded;
 
     PausingDecoder() {
-        super(new HttpDecoderConfig().setMaxChunkSize(RequestReader.READ_BYTES));
+        super(new HttpDecoderConfig().setMaxChunkSize(BODY_READ_BYTES));
+    }
+
+    /// Has the channel make one read in each round of its thread, of the size that suits what comes next.
+    RecvByteBufAllocator readSizes() {
+        return new DefaultMaxMessagesRecvByteBufAllocator() {
+            @Override
+            public ExtendedHandle newHandle() {
+                return new MaxMessageHandle() {
+                    @Override
+                    public int guess() {
+                        return Math.clamp(paused ? 0 : bodyBytesLeft, RequestReader.READ_BYTES, BODY_READ_BYTES);
+                    }
+                };
+            }
+        };
     }
 
     void pause() {
@@ -61,6 +88,7 @@ final class PausingDecoder extends HttpRequestDecoder {
     /// No further request will be read.
     void discardTheRest() {
         discarding = true;
+        bodyBytesLeft = 0;
     }
 
     boolean hasDiscarded() {
@@ -72,7 +100,7 @@ final class PausingDecoder extends HttpRequestDecoder {
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
         context.fireUserEventTriggered(Event.BYTES);
         super.channelRead(context, bytes);
-        if (!paused || actualReadableBytes() == 0) return;
+        if (!paused || (actualReadableBytes() == 0 && bodyBytesLeft == 0)) return;
         context.channel().config().setAutoRead(false);
         context.fireUserEventTriggered(Event.HELD);
     }
@@ -99,8 +127,20 @@ final class PausingDecoder extends HttpRequestDecoder {
         if (discarding) {
             hasDiscarded = true;
             in.skipBytes(in.readableBytes());
-        } else if (!paused) {
+        } else if (!paused || bodyBytesLeft > 0) {
+            int before = out.size();
             super.decode(context, in, out);
+            for (int i = before; i < out.size(); i++) count(out.get(i));
+        }
+    }
+
+    private void count(Object part) {
+        if (part instanceof LastHttpContent) {
+            bodyBytesLeft = 0;
+        } else if (part instanceof HttpContent content) {
+            bodyBytesLeft = Math.max(0, bodyBytesLeft - content.content().readableBytes());
+        } else if (part instanceof HttpMessage head && head.decoderResult().isSuccess()) {
+            bodyBytesLeft = HttpUtil.isTransferEncodingChunked(head) ? 0 : HttpUtil.getContentLength(head, 0L);
         }
     }
 

@@ -31,7 +31,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED = 128;
     private static final int UNCHARGED_PER_SECOND = 50;
 
-    /// The most that one read brings.
+    /// The most that one read brings, but for [PausingDecoder#BODY_READ_BYTES].
     static final int READ_BYTES = 16 << 10;
 
     /// A pause costs more than a read. With one after each, a party would spend its share of the thread on pausing.

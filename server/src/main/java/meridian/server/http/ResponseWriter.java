@@ -100,7 +100,7 @@ final class ResponseWriter {
     }
 
     void refuse(HttpError refusal, Manner manner) {
-        enqueue(CompletableFuture.failedFuture(refusal), null, manner);
+        enqueue(CompletableFuture.completedFuture(refusal.toResponse()), null, manner);
     }
 
     /// Sends "100 Continue" once the earlier answers are out.

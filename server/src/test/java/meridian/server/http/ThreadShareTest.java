@@ -16,6 +16,11 @@ class ThreadShareTest {
     }
 
     @Test
+    void norAreAFewInARow() {
+        for (long i = 0; i < 3; i++) assertEquals(0, half.took(i * 60 * MILLI, (i * 60 + 40) * MILLI));
+    }
+
+    @Test
     void aPartyIsHeldToItsShareOfAThreadThatIsShortOfCpu() {
         long now = 0;
         long stepNanos = 10 * MILLI;
