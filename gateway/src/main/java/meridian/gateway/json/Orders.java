@@ -30,12 +30,13 @@ public final class Orders {
             @Nullable Invalid invalid,
             @Nullable Operation operation) {}
 
-    private final List<Order> orders = new ArrayList<>();
+    private final List<Order> orders;
     private final List<Linked> group = new ArrayList<>();
     private final OperationsBuilder valid;
     private final boolean isArray;
 
     private Orders(int bank, int expectedCount, boolean isArray) {
+        this.orders = new OrderList(Math.min(expectedCount, MAX_ELEMENTS));
         this.valid = new OperationsBuilder(bank, expectedCount);
         this.isArray = isArray;
     }
