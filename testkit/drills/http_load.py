@@ -142,19 +142,17 @@ class Bank:
 
 class HttpLoad:
     def __init__(self, cluster: Deployment, accounts: int, cores: set[int]) -> None:
-        """The load runs in a process for each of `cores`, and on those alone."""
+        """The load runs on `cores` alone. Each bank has a process, so that none is timed behind another's calls."""
         self.cluster, self.cores = cluster, cores
         self.gateways = {gateway["bank"]: gateway for gateway in cluster.gateways}
         self.half = accounts // len(self.gateways) // 2
         self.calls: list[Call] = []
 
     def offer(self, plans: dict[str, list[Step]]) -> list[Call]:
-        names, began = list(plans), time.monotonic() + 1
-        processes = min(len(names), len(self.cores))
-        parts = [([(self.gateways[name], plans[name]) for name in names[i::processes]], list(self.gateways), self.half, began)
-                 for i in range(processes)]
-        with multiprocessing.get_context("fork").Pool(processes, os.sched_setaffinity, (0, self.cores)) as pool:
-            calls = [call for part in pool.starmap(run_banks, parts, 1) for call in part]
+        began = time.monotonic() + 1
+        parts = [(self.gateways[name], steps, list(self.gateways), self.half, began) for name, steps in plans.items()]
+        with multiprocessing.get_context("fork").Pool(len(parts), os.sched_setaffinity, (0, self.cores)) as pool:
+            calls = [call for part in pool.starmap(run_bank, parts, 1) for call in part]
         self.calls += calls
         return calls
 
@@ -174,13 +172,10 @@ class HttpLoad:
         return [bank for bank in self.gateways if not least[bank] <= moved[bank] <= most[bank]]
 
 
-def run_banks(plans: list[tuple[dict[str, str], list[Step]]], banks: list[str], half: int, began: float) -> list[Call]:
-    async def run() -> list[list[Call]]:
-        return await asyncio.gather(*(Bank(gateway, banks, half, began).follow(steps) for gateway, steps in plans))
-
+def run_bank(gateway: dict[str, str], steps: list[Step], banks: list[str], half: int, began: float) -> list[Call]:
     random.seed()
     gc.disable()
-    return [call for calls in asyncio.run(run()) for call in calls]
+    return asyncio.run(Bank(gateway, banks, half, began).follow(steps))
 
 
 def payments(calls: Iterable[Call], start: float = 0, end: float = float("inf")) -> list[Call]:
