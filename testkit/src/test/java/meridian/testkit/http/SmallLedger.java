@@ -69,6 +69,7 @@ final class SmallLedger implements AutoCloseable {
     }
 
     private final Path dir;
+    private final ClientSettings tuning;
     private final Genesis genesis;
     private final Map<String, Address> http = new HashMap<>();
     private final Map<String, String> tokens = new HashMap<>();
@@ -79,7 +80,12 @@ final class SmallLedger implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     SmallLedger(Path dir) throws Exception {
+        this(dir, ClientSettings.DEFAULT);
+    }
+
+    SmallLedger(Path dir, ClientSettings tuning) throws Exception {
         this.dir = dir;
+        this.tuning = tuning;
         var banks = new ArrayList<SignedDescription>();
         for (int i = 0; i < NODES.size(); i++) banks.add(createBank("B0" + (i + 1), NODES.get(i)));
         var opening = OpeningBalances.generated(banks.size(), 100L * banks.size(), 100_000);
@@ -179,7 +185,7 @@ final class SmallLedger implements AutoCloseable {
         running.put(
                 process,
                 process.equals(GATEWAY)
-                        ? GatewayProcess.start(settingsOf(process), ClientSettings.DEFAULT)
+                        ? GatewayProcess.start(settingsOf(process), tuning)
                         : NodeProcess.start(
                                 NodeSettings.read(settingsOf(process)), genesis, portsOf(process), cause -> {
                                     throw new AssertionError(process + " stopped: " + cause);
