@@ -340,8 +340,9 @@ class World:
             return False
         for unaware, other in ((earlier, later), (later, earlier)):
             is_late = self.cut is not None and unaware.tx.stamps()[0] > self.cut
-            if is_late and unaware.by_old_rules and not other.by_old_rules and other.listed & set(unaware.tx.agent()):
-                return tx.kind == "uetr" and not unaware.is_of_old_build
+            is_unaware = is_late and unaware.by_old_rules and not unaware.is_of_old_build
+            if is_unaware and tx.kind == "uetr" and not other.by_old_rules and other.listed & set(unaware.tx.agent()):
+                return True
         if later.by_old_rules:
             return earlier.by_old_rules and tx.debtor == first.debtor and tx.former_id() == first.former_id()
         if tx.kind == "neither" and tx.flagged:

@@ -74,7 +74,7 @@ public final class TravellingMessages {
         if (originals.isEmpty()) return;
         Original original = dice.chance(0.4) ? originals.getLast() : dice.pick(originals);
         SimGateway gateway = dice.pick(dice.pick(consortium.banks()).gateways());
-        boolean isOld = isOld(original);
+        boolean isOld = mayBeHeld(original);
         boolean mayAlter = !isOld || cutOverAt(gateway) != null;
         boolean mayRespell = mayAlter && !(isOld && original.kind == Kind.UETR && wasUnderWay(original));
         Instant created = !isOld && dice.chance(0.4) ? Instant.ofEpochMilli(nowMs) : original.created;
@@ -102,7 +102,9 @@ public final class TravellingMessages {
         return gateway.isUp() ? gateway.core().agents().cutOver() : null;
     }
 
-    private boolean isOld(Original original) {
+    /// A founder's UETR keeps its id and its bank, however old it is.
+    private boolean mayBeHeld(Original original) {
+        if (original.kind == Kind.UETR && original.bic.isEmpty()) return false;
         CutOver known = cutOver();
         return known == null || (!known.isNone() && original.created.toEpochMilli() <= known.timeMillis());
     }
@@ -124,10 +126,10 @@ public final class TravellingMessages {
         return places.keySet().stream().mapToLong(each -> 1L << each.number).sum();
     }
 
-    /// The new ones that have no final status. An old one may be held for good.
+    /// Those that have no final status, and that the cut-over cannot hold for good.
     public List<String> undecided() {
         return originals.stream()
-                .filter(each -> !isOld(each) && !finalStatuses.containsKey(each))
+                .filter(each -> !mayBeHeld(each) && !finalStatuses.containsKey(each))
                 .map(Original::toString)
                 .toList();
     }
