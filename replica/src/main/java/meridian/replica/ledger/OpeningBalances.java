@@ -72,7 +72,7 @@ public final class OpeningBalances {
         forEachRun(bytes, (firstKey, count, balance) -> {
             require(AccountId.bankOf(firstKey) < banks, "the opening balances name a bank that the genesis lacks");
             table.coverBanks(AccountId.bankOf(firstKey) + 1);
-            for (int i = 0; i < count; i++) table.append(firstKey + i, balance);
+            table.append(firstKey, count, balance);
         });
         return tree;
     }

@@ -147,9 +147,24 @@ public final class AccountTable {
         return insertInto(directory.floor(key), key, amount);
     }
 
-    /// Like [#insert] but with no search, for a key above all others, of the bank that was covered last.
-    public void append(long key, long amount) {
-        insertInto(tree.size() - 1, key, amount);
+    /// Like [#insert] for each of some consecutive keys, but a leaf at a time. They must be above all others, and of
+    /// the
+    /// bank that was covered last. This cannot be rolled back.
+    public void append(long firstKey, int count, long amount) {
+        for (long key = firstKey, end = firstKey + count; key < end; ) {
+            int leaf = leafOf(insertInto(tree.size() - 1, key++, amount));
+            byte[] page = tree.page(leaf);
+            int at = tree.offset(leaf);
+            int held = AccountLeaf.count(page, at);
+            int more = (int) Math.min(CAPACITY - held, end - key);
+            for (int position = held; position < held + more; position++) {
+                AccountLeaf.setAccount(page, AccountLeaf.cell(at, position), AccountId.numberOf(key++), 0);
+                AccountLeaf.setAmount(page, AccountLeaf.cell(at, position), amount);
+            }
+            AccountLeaf.setRange(
+                    page, at, AccountLeaf.firstKey(page, at), AccountLeaf.lastNumber(page, at), held + more);
+            counts[AccountId.bankOf(firstKey)] += more;
+        }
     }
 
     /// The leaf of the settled tree that answers for the key, or null if its bank is not covered.

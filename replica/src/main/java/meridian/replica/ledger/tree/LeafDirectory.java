@@ -30,6 +30,10 @@ final class LeafDirectory {
             return position;
         }
 
+        int floor(long key, boolean isHighest) {
+            return isHighest ? size - 1 : floor(key);
+        }
+
         /// One step of a binary search. A branch here would be mispredicted half the time.
         int advance(int position, int step, long key) {
             return position + (step & (int) ~((key - keys[position + step]) >> 63));
@@ -92,19 +96,20 @@ final class LeafDirectory {
     /// Splits each full node on its way down, so the one above always has room.
     void add(long firstKey, int leaf) {
         // Loading adds in ascending order, and then leaves its nodes full.
-        int kept = firstKey > highestKey ? FANOUT - 1 : FANOUT / 2;
+        boolean isHighest = firstKey > highestKey;
+        int kept = isHighest ? FANOUT - 1 : FANOUT / 2;
         highestKey = Math.max(highestKey, firstKey);
         if (nodes.get(root).size == FANOUT) addLevel();
         Node node = nodes.get(root);
         for (int level = 1; level < levels; level++) {
-            int position = node.floor(firstKey);
+            int position = node.floor(firstKey, isHighest);
             if (nodes.get(node.values[position]).size == FANOUT) {
                 splitChild(node, position, kept);
-                position = node.floor(firstKey);
+                position = node.floor(firstKey, isHighest);
             }
             node = nodes.get(node.values[position]);
         }
-        insert(node, node.floor(firstKey) + 1, firstKey, leaf);
+        insert(node, node.floor(firstKey, isHighest) + 1, firstKey, leaf);
     }
 
     private void insert(Node node, int position, long key, int value) {

@@ -53,6 +53,26 @@ class AccountTableTest {
     }
 
     @Test
+    void appendingRunsGivesTheTreeThatInsertingTheirAccountsDoes() {
+        var appended = new RecordTree(AccountLeaf.BYTES);
+        var inserted = new RecordTree(AccountLeaf.BYTES);
+        var byRuns = new AccountTable(appended);
+        var oneByOne = new AccountTable(inserted);
+        for (int bank = 0; bank < 2; bank++) {
+            byRuns.coverBanks(bank + 1);
+            oneByOne.coverBanks(bank + 1);
+            long key = AccountId.key(bank, 1);
+            for (int count = 1; count <= 70; count++) {
+                byRuns.append(key, count, count);
+                for (int i = 0; i < count; i++) oneByOne.insert(key++, count);
+                key += count % 3;
+                assertEquals(inserted.root(), appended.root());
+                assertEquals(oneByOne.count(bank), byRuns.count(bank));
+            }
+        }
+    }
+
+    @Test
     void aComputedPlaceIsNeverAnotherAccountsOrAnotherBanks() {
         var tree = new RecordTree(AccountLeaf.BYTES);
         var opening = new AccountTable(tree);
@@ -62,7 +82,7 @@ class AccountTableTest {
             opening.coverBanks(bank + 1);
             for (long number = 96L * bank + 1; number <= 96L * bank + 96; number++) {
                 long key = AccountId.key(bank, number);
-                if (number != 130 && open.add(key)) opening.append(key, key);
+                if (number != 130 && open.add(key)) opening.append(key, 1, key);
             }
         }
         var table = new AccountTable(tree);
