@@ -1,5 +1,7 @@
 package meridian.transport.network;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
@@ -22,10 +24,10 @@ import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.ASN1Integer;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.ASN1Primitive;
+import org.bouncycastle.asn1.BERTags;
 import org.bouncycastle.asn1.DERBitString;
-import org.bouncycastle.asn1.DERGeneralizedTime;
 import org.bouncycastle.asn1.DERSequence;
-import org.bouncycastle.asn1.DERUTCTime;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
 import org.bouncycastle.asn1.x509.Extension;
@@ -102,18 +104,27 @@ record Endorsement(byte[] tlsKey) implements Signable {
                 .toBytes();
     }
 
-    private static TBSCertificate body(byte[] tlsKey, Signer identity) {
+    private static TBSCertificate body(byte[] tlsKey, Signer identity) throws IOException {
         byte[] proof = proof(tlsKey, identity);
         var name = new X500Name("CN=meridian");
         var body = new V3TBSCertificateGenerator();
         body.setSerialNumber(new ASN1Integer(1));
         body.setIssuer(name);
         body.setSubject(name);
-        body.setStartDate(new Time(new DERUTCTime("700101000000Z")));
-        body.setEndDate(new Time(new DERGeneralizedTime("99991231235959Z")));
+        body.setStartDate(time(BERTags.UTC_TIME, "700101000000Z"));
+        body.setEndDate(time(BERTags.GENERALIZED_TIME, "99991231235959Z"));
         body.setSubjectPublicKeyInfo(SubjectPublicKeyInfo.getInstance(tlsKey));
         body.setSignature(ALGORITHM);
         body.setExtensions(new Extensions(new Extension(new ASN1ObjectIdentifier(EXTENSION), false, proof)));
         return body.generateTBSCertificate();
+    }
+
+    /// The library's constructors check a text by parsing it, for which a starting JVM would list all its locales.
+    private static Time time(int tag, String text) throws IOException {
+        return Time.getInstance(ASN1Primitive.fromByteArray(new Writer()
+                .u8(tag)
+                .u8(text.length())
+                .raw(text.getBytes(US_ASCII))
+                .toBytes()));
     }
 }
