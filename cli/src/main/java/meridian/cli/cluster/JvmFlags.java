@@ -31,25 +31,34 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
     private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
     private static final String TOUCH_FIRST = "-XX:+AlwaysPreTouch";
     private static final String TOUCH_WHILE_SERVING = "-Dmeridian.touchHeap=true";
+    /// After a blackout, a shared host has no CPU to spare for about this long.
+    private static final String TOUCH_AFTER_RESTART = "-Dmeridian.touchHeapAfterSeconds=20";
     /// The compilers leave tens of megabytes with the C library, and a gateway's index hundreds.
     private static final String TRIM_REGULARLY = "-XX:TrimNativeHeapInterval=30000";
     private static final String ZGC = "-XX:+UseZGC";
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
-    /// The optimising compiler waits for ten times its usual counts. Much of start-up passes the usual ones, which cost
-    /// each JVM two CPU-seconds and kept the compiler from the code that loads and replays the ledger. They also
-    /// took a sixth of a watcher's first minute.
-    private static final List<String> LATE_OPTIMISING = List.of(
-            "-XX:Tier4InvocationThreshold=50000",
-            "-XX:Tier4MinInvocationThreshold=6000",
-            "-XX:Tier4CompileThreshold=150000",
-            "-XX:Tier4BackEdgeThreshold=400000");
+    /// Both compilers inline less, so that they get through a process's hot code sooner on a small share of a core.
+    /// Their
+    /// thresholds stay as usual: higher ones leave code that runs once a block slow for many minutes.
+    private static final List<String> CHEAP_COMPILING = List.of(
+            "-XX:C1MaxInlineSize=10",
+            "-XX:C1InlineStackLimit=2",
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=6");
 
-    /// The quick compiler took a quarter of a start, much of it for code that is not run again.
-    private static final List<String> LESS_QUICK_COMPILING = List.of(
+    /// For a watcher, which keeps nobody waiting. The compilers wait for five and ten times their usual counts, at
+    /// which
+    /// they took a sixth of its first minute.
+    private static final List<String> LATE_COMPILING = List.of(
             "-XX:Tier3InvocationThreshold=1000",
             "-XX:Tier3MinInvocationThreshold=500",
             "-XX:Tier3CompileThreshold=8000",
+            "-XX:Tier4InvocationThreshold=50000",
+            "-XX:Tier4MinInvocationThreshold=6000",
+            "-XX:Tier4CompileThreshold=150000",
+            "-XX:Tier4BackEdgeThreshold=400000",
             "-XX:C1MaxInlineSize=10",
             "-XX:C1InlineStackLimit=2");
 
@@ -149,8 +158,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 });
         int cores = Math.min(machine.cores(), kind == ProcessKind.WATCHER ? watcherCores() : 8);
         flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
-        flags.addAll(LATE_OPTIMISING);
-        flags.addAll(LESS_QUICK_COMPILING);
+        flags.addAll(kind == ProcessKind.WATCHER ? LATE_COMPILING : CHEAP_COMPILING);
         if (IS_LINUX) flags.add(TRIM_REGULARLY);
         return flags;
     }
@@ -194,7 +202,10 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 "-XX:G1ExpandByPercentOfAvailable=3",
                 "-Xms" + Math.min(mebibytes, withinMemory(maxMebibytes)) + "m",
                 maxHeap(maxMebibytes)));
-        flags.addAll(IS_LINUX ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING) : List.of(TOUCH_FIRST));
+        flags.addAll(
+                IS_LINUX
+                        ? List.of("-XX:+UseTransparentHugePages", TOUCH_WHILE_SERVING, TOUCH_AFTER_RESTART)
+                        : List.of(TOUCH_FIRST));
         return flags;
     }
 

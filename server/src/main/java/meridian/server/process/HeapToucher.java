@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
@@ -34,11 +35,12 @@ final class HeapToucher {
 
     private HeapToucher() {}
 
-    /// Does nothing without `-Dmeridian.touchHeap=true`.
+    /// Does nothing without `-Dmeridian.touchHeap=true`, and first waits for `-Dmeridian.touchHeapAfterSeconds`.
     static void start() {
         if (!Boolean.getBoolean("meridian.touchHeap")) return;
         Thread.ofPlatform().name("touch-heap").daemon().start(() -> {
             try {
+                Thread.sleep(Duration.ofSeconds(Long.getLong("meridian.touchHeapAfterSeconds", 0)));
                 touch(largeMappings(Files.readAllLines(Path.of("/proc/self/maps"))));
             } catch (Throwable e) {
                 LOG.log(Level.WARNING, "the heap was not touched in advance, so early waits may be longer: " + e);
