@@ -36,4 +36,14 @@ From about 40,000/s it thus writes at every tick, as before.
 **Cost.** A light load's longest replay is about 2 CPU-seconds longer than it was, and 1 longer than a burst's. A restart hashes the state when it loads it and again after the replay.
 Leaving out the first would win most of that back, but damage to a snapshot would then look like a divergence. It was not built, nor were incremental snapshots.
 
+**Corrected.** Those 2 CPU-seconds are more on the clock of a crowded host. With 11 processes on six cores at 3,000/s, three restarts each:
+
+| Blocks to replay | Replay, s | Last bank, s |
+|---|---|---|
+| 371 | 0.7, 1.2, 0.9 | 11.6, 11.9, 11.2 |
+| 5,290 | 4.1, 3.6, 4.0 | 12.9, 16.7, 14.4 |
+
+And leaving out the first hashing [would win little](warm-soon.md#what-failed). The 10 s matter more than wear, so the count is now 2,000 blocks at 15 million accounts. At 3,000/s that is
+a snapshot every 14 s, and by arithmetic a longest replay about 1 s above that of 512 blocks. Only snapshots that hold just the changes would give both.
+
 **Test.** `SnapshotScheduleTest`.

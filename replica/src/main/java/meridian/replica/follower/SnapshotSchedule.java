@@ -33,7 +33,7 @@ final class SnapshotSchedule {
     /// write, so a member writes at the first tick after this many, and a larger one after more in proportion.
     private static final long MEMBERS_LEAST_BLOCKS = 512;
 
-    private static final long ACCOUNTS_PER_BLOCK = 1875;
+    private static final long ACCOUNTS_PER_BLOCK = 7500;
 
     private final long unit;
     private final long leastPart;

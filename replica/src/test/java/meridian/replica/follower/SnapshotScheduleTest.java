@@ -46,8 +46,8 @@ class SnapshotScheduleTest {
     /// A block every 6 ms has 18 transfers in six batches at 3,000 a second, and 360 in ten at 60,000.
     @Test
     void aLargeLedgersSnapshotsFollowItsTraffic() {
-        assertTrue(anHourOf(largeLedger(), 200, 50).snapshots() <= 3);
-        assertEquals(86, anHourOf(largeLedger(), 6, 18 + 6 * 4 + 50).snapshots());
+        assertTrue(anHourOf(largeLedger(), 200, 50).snapshots() <= 9);
+        assertEquals(258, anHourOf(largeLedger(), 6, 18 + 6 * 4 + 50).snapshots());
         assertEquals(450, anHourOf(largeLedger(), 6, 360 + 10 * 4 + 50).snapshots());
     }
 
@@ -56,7 +56,7 @@ class SnapshotScheduleTest {
         for (int workPerBlock = 50; workPerBlock <= 600; workPerBlock += 10) {
             Hour hour = anHourOf(largeLedger(), 6, workPerBlock);
             assertTrue(hour.mostBlocks() * workPerBlock <= UNIT * 5 / 4 + workPerBlock, workPerBlock + ": " + hour);
-            assertTrue(hour.mostBlocks() <= 8192 + 1334, workPerBlock + ": " + hour);
+            assertTrue(hour.mostBlocks() <= 2048 + 1334, workPerBlock + ": " + hour);
         }
     }
 
