@@ -41,12 +41,12 @@ directory for ascending leaves 0.07, and adding the opening accounts one at a ti
 
 ## The minute after
 
-Four members and a gateway started cold at 3,000/s on three cores, beside the other variant on three more. Seconds 60 to 80:
+Four members and a gateway started cold at 3,000/s on three cores, beside the other variant on three more, and again with the cores swapped. Seconds 60 to 80:
 
 | Flags | Median, ms | Worst bank's p99, ms | A member's CPU for a block, ms |
 |---|---|---|---|
-| The old thresholds | 47 | 141 | 7.6 |
-| The usual ones, with less inlining | 25 | 80 | 4.5 |
+| The old thresholds | 47, 64 | 141, 198 | 7.6, 8.9 |
+| The usual ones, with less inlining | 25, 18 | 80, 69 | 4.5, 3.8 |
 
 So the usual thresholds cost a blackout about a second, and halve the waits after it. We took them for all but watchers. We did not time the optimising compiler's smaller
 inlining by itself when warm. In a blackout it cut that compiler's CPU from 2.5 to 2.2 s.
