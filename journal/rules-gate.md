@@ -63,3 +63,10 @@ a chance of 2^-48 that an earlier state looks switched, which would cost only an
 
 Every read of the bank's head already shows the membership's hash. While that is unchanged the register is too, so keeping it fresh
 costs no message. After an act a gateway asks for the entries beyond those that it has.
+
+## What 900 new seeds found
+
+Seed 50000087 crashed a member. A closed head has a zero hash for its last batch, and a rogue bank signed a batch that named exactly that.
+The ledger's rule refused it, but the pool had its own copy of the rule, "the sequence is above 0", and took the two to agree. One bank could have stopped
+every member at the switch. Both now ask `ChainHead.isOpen`. The pool also went on claiming to hold the batches that followed the head before it was closed.
+The first 300 seeds of the plot had shown neither. Seed 50000895 was the plot's own fault: it took every receiver of an act for a node.

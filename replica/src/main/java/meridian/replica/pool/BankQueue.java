@@ -84,7 +84,7 @@ final class BankQueue {
     }
 
     private @Nullable Pooled after(ChainHead head) {
-        return head.sequence() == 0 ? null : byPosition.get(new Position(head.batch(), head.sequence() + 1));
+        return head.isOpen() ? byPosition.get(new Position(head.batch(), head.sequence() + 1)) : null;
     }
 
     /// The sequence up to which the chain goes on here without a gap.
@@ -108,7 +108,7 @@ final class BankQueue {
         if (head.equals(ordered)) return;
         boolean reopened = !head.opening().equals(ordered.opening());
         ordered = head;
-        if (reopened || head.sequence() >= reached.sequence()) reached = head;
+        if (reopened || !head.isOpen() || head.sequence() >= reached.sequence()) reached = head;
         if (reopened) removeIf(pooled -> isSpent(pooled.batch()));
         else removeOldestWhile(pooled -> isSpent(pooled.batch()));
         extendReach();

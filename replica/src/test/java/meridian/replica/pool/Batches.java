@@ -39,6 +39,13 @@ public final class Batches {
         return chain;
     }
 
+    /// A batch of the first bank that names this head, whether or not it applies there.
+    static Batch after(ChainHead head) {
+        var operations = new OperationsBuilder(0, 1);
+        operations.transfer(1, 1, 1, 2, 1);
+        return Batch.after(head, DOMAIN, KEY, 0, operations.packed(), operations.count());
+    }
+
     public static void pool(BatchPool pool, List<Batch> batches, long arrivedNanos) {
         batches.forEach(batch -> pool.add(new Pooled(batch, arrivedNanos), BatchPool.Source.BANK));
     }

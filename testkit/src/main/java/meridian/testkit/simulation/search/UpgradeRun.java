@@ -95,7 +95,7 @@ final class UpgradeRun {
                 .network()
                 .drop(sent -> sent.message() instanceof ConsensusMessage.OfferAct(var act)
                         && registersAgents(act)
-                        && consortium.node(sent.to()).isOfEarlierRelease());
+                        && consortium.nodes().stream().anyMatch(node -> sent.isTo(node) && node.isOfEarlierRelease()));
         List<Fault> kinds = dice.some((int) dice.scale(1, 12), List.of(Fault.values()));
         long meanGapMillis = dice.scale(100, 1000);
         stage.repeat(() -> dice.millis(meanGapMillis / 10, meanGapMillis * 4), () -> {

@@ -52,6 +52,13 @@ class SeedsTest {
         assertTrue(Plot.LIARS.run(seed).get(Measure.LIARS_LONGEST_WAIT_MS) > 0);
     }
 
+    /// A bank's batch named the head that the switch had closed, and a liar sent an act to a process that is no node.
+    @ParameterizedTest
+    @ValueSource(longs = {50000087, 50000895})
+    void upgradesThatOnceCrashedPass(long seed) {
+        assertTrue(Plot.UPGRADE.run(seed).get(Measure.ROLLBACKS) > 0);
+    }
+
     /// Their liars' disks were copied while a block was under way, or before a liar had signed its result.
     @ParameterizedTest
     @ValueSource(longs = {365, 493, 5425, 5491, 7000490})
