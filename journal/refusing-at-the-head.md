@@ -46,6 +46,7 @@ The changes were measured together, and with others of the same release. Only th
 - **Ten times capacity is still refused slowly.** The socket threads of both gateways got 0.46 cores between them while the machine was saturated. That is about
   their fair part, since Linux gives each process an equal share and each of its busy threads an equal part of that. So they are probably starved, and the wait
   is before the head, where the door cannot see it. Not tried: a lower priority for a gateway's other threads, and larger reads for what is discarded.
+  It was [traced later](who-gets-the-cores.md).
 - Two more guesses were wrong. The p99 of refusals was 11.4 s as it is, 8.2 s with no pauses for a thread's share, 12.6 s when a write was refused for having
   lain 60 ms in the kernel, and 23.8 s with both. Each is one run on a noisy host, and neither change was kept.
 - I took a pause after every 8 KiB for the cause, and made them rarer. The gain cannot be told from the quieter host's.
