@@ -44,6 +44,9 @@ Capacity differed between runs, from 130,000 to 260,000/s.
 The first three changes are kept, and the nodes now run at niceness 7 wherever they share few cores with a gateway, as they did on a starved host. The door bounds
 what a gateway takes, so it cannot starve them for long. The price is that such nodes also give way to other programs on the host.
 
+With that and the release's new compiler flags, the whole drill of 60 s passed twice. Refusals had a p99 of 25 and 36 ms, with 104% and 114% of capacity certified. The first
+run's capacity was taken on a cold cluster, so it offered only 5.5 times the later one. An independent load of 650,000/s had a p99 of 23 ms.
+
 ## What failed
 
 - **I expected the large reads to be the cure.** They cut the socket threads' time by an eighth at most, and none of the three small changes can be told from noise alone.
@@ -63,6 +66,16 @@ Four members and one gateway process on 20 cores. One bank's rate rose every 7 s
 
 At 400,000/s all is served, and the p99 is already the flood's. So no door can cure it: only a lower pace for every bank that shares a process, which is 48 MiB/s.
 A pace that falls only while a bank is refused would keep itself in force, for any bank whose honest load lies between the two.
+
+A lower pace is not enough on few cores. These are single runs of `quiet-bank` on 8 + 4 cores, with the new niceness, beside two other clusters that used the same disk:
+
+| Pace | Lookups: p50, p99, ms | A flood: p50, p99, ms | Certified in the flood |
+|---|---|---|---|
+| 48 MiB/s | 9.1 to 21.6, 16.5 to 92 | 7.1 to 146, 17.4 to 305 | 459,000/s |
+| 16 MiB/s, not kept | 7.6 to 11.4, 17.5 to 50 | 7.3 to 13.1, 14.5 to 70 | 191,000/s |
+
+There the flood takes all the cores. Whether the niceness made that worse, by slowing the members, was not measured. Still to try: a limit on a bank's batches under way
+that follows the other banks' waits.
 
 ## The calm path
 
