@@ -41,10 +41,11 @@ Capacity differed between runs, from 130,000 to 260,000/s.
 | The same at niceness 0 | 2,505, 7,897 | 44% | 129 |
 | At niceness 0, with half the gateway's threads | 4,056, 10,147 | 72% | 218 |
 
-The first three changes are kept, and the nodes now run at niceness 7 wherever they share few cores with a gateway, as they did on a starved host. The door bounds
-what a gateway takes, so it cannot starve them for long. The price is that such nodes also give way to other programs on the host.
+The first three changes are kept. [A patch](who-gets-the-cores.patch) runs the nodes at niceness 7 wherever they share few cores with a gateway. **It is not applied:** with it,
+11 processes on six cores took 17 and 19 s to resume after a blackout, against 12 to 14 before, though other changes lay between those runs. The promise of 10 s comes first.
+Still to build: nodes that start at 0, and give way only after half a minute.
 
-With that and the release's new compiler flags, the whole drill of 60 s passed twice. Refusals had a p99 of 25 and 36 ms, with 104% and 114% of capacity certified. The first
+With the patch and the release's new compiler flags, the whole drill of 60 s passed twice. Refusals had a p99 of 25 and 36 ms, with 104% and 114% of capacity certified. The first
 run's capacity was taken on a cold cluster, so it offered only 5.5 times the later one. An independent load of 650,000/s had a p99 of 23 ms.
 
 ## What failed
@@ -67,7 +68,7 @@ Four members and one gateway process on 20 cores. One bank's rate rose every 7 s
 At 400,000/s all is served, and the p99 is already the flood's. So no door can cure it: only a lower pace for every bank that shares a process, which is 48 MiB/s.
 A pace that falls only while a bank is refused would keep itself in force, for any bank whose honest load lies between the two.
 
-A lower pace is not enough on few cores. These are single runs of `quiet-bank` on 8 + 4 cores, with the new niceness, beside two other clusters that used the same disk:
+A lower pace is not enough on few cores. These are single runs of `quiet-bank` on 8 + 4 cores, with the patch, beside two other clusters that used the same disk:
 
 | Pace | Lookups: p50, p99, ms | A flood: p50, p99, ms | Certified in the flood |
 |---|---|---|---|
@@ -79,7 +80,7 @@ that follows the other banks' waits.
 
 ## The calm path
 
-`bench --via http` at 60,000/s for 25 s, with four members, six banks and one gateway process on eight cores. The builds took turns, before the change of niceness.
+`bench --via http` at 60,000/s for 25 s, with four members, six banks and one gateway process on eight cores. The builds took turns, without the patch.
 
 | Build | p50, ms | p99, ms | The gateway's CPU-seconds |
 |---|---|---|---|

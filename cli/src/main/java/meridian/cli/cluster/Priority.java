@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
 
@@ -13,8 +12,7 @@ final class Priority {
     static final int BACKGROUND = 19;
 
     /// A gateway process talks to every member for each of its banks, which an even share of the CPU cannot carry.
-    /// Nor could it refuse an overload in time, while the nodes work on what it has let in.
-    private static final int YIELDING_NODE = 7;
+    private static final int STARVED_NODE = 7;
 
     /// A host's watchers together weigh as much as this many members.
     private static final double WATCHERS_WEIGHT = 2.5;
@@ -28,18 +26,13 @@ final class Priority {
     /// A standby may be seated at any moment, and an ordinary user cannot take a niceness back, so it runs as a member
     /// does. Watchers give way together: a lone one that gave way as far as one of forty would hardly run at all.
     static int niceness(Cluster cluster, Entry process) {
-        List<ProcessKind> neighbours =
-                cluster.processesOn(process.host()).stream().map(Entry::kind).toList();
-        return niceness(process.kind(), neighbours, Machine.current());
-    }
-
-    /// @param neighbours the host's processes, this one included
-    static int niceness(ProcessKind kind, List<ProcessKind> neighbours, Machine machine) {
-        if (kind == ProcessKind.GATEWAY) return 0;
-        boolean crowdsAGateway = neighbours.contains(ProcessKind.GATEWAY) && !machine.isRoomyFor(neighbours.size());
-        int node = crowdsAGateway || machine.isStarvedBy(neighbours.size()) ? YIELDING_NODE : 0;
-        if (kind != ProcessKind.WATCHER) return node;
-        int watchers = Collections.frequency(neighbours, ProcessKind.WATCHER);
+        if (process.kind() == ProcessKind.GATEWAY) return 0;
+        List<Entry> neighbours = cluster.processesOn(process.host());
+        int node = Machine.current().isStarvedBy(neighbours.size()) ? STARVED_NODE : 0;
+        if (process.kind() != ProcessKind.WATCHER) return node;
+        long watchers = neighbours.stream()
+                .filter(other -> other.kind() == ProcessKind.WATCHER)
+                .count();
         long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
         return Math.clamp(node + steps, node, BACKGROUND);
     }
