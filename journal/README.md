@@ -89,6 +89,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [crowded-restart](crowded-restart.md): A power loss on crowded machines.
 - [two-cores](two-cores.md): The demo on two cores.
 - [cheap-start](cheap-start.md): A cheaper start, in place of one that takes turns.
+- [warm-soon](warm-soon.md): Flags for the blackout and the minute after it.
+- [who-gets-the-cores](who-gets-the-cores.md): Why refusals were slow, and why no door protects a quiet bank.
+- [cost-of-the-gate](cost-of-the-gate.md): The main job after the gate, the new identity and the door.
 - [planned-stops](planned-stops.md): A planned stop passes the turn on.
 - [ordinary-hosts](ordinary-hosts.md): Logs, names, secrets and memory on ordinary hosts.
 
