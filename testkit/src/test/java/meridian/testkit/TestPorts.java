@@ -6,7 +6,9 @@ import meridian.cli.cluster.Ports;
 /// belong to another JVM's node that is about to start or restart. `MERIDIAN_BASE_PORT` moves all the ranges.
 public final class TestPorts {
     private static final int PORTS_PER_CLUSTER = 40;
-    private static final int PORTS_PER_FORK = 2 * PORTS_PER_CLUSTER;
+
+    /// A second cluster may begin behind the first, and some tests add nodes just past their cluster's ports.
+    private static final int PORTS_PER_FORK = 4 * PORTS_PER_CLUSTER;
 
     private TestPorts() {}
 
