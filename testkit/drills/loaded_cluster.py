@@ -21,6 +21,10 @@ RATE = 60_000
 BEHIND_S = 5_000_000 / RATE
 PATIENCE_S = 60
 AUDIT_LAG_LIMIT_MS = 2000
+# A member that has led for this long is not taking turns.
+STEADY_S = 2
+INTO_TURN_S = 0.3
+LONGEST_ROUND_S = 25
 
 
 class Deployment:
@@ -184,6 +188,19 @@ def certifies(cluster, gateway=None):
             return json.load(reply)["status"] == "declined"
     except (OSError, http.client.HTTPException):
         return False
+
+
+def await_turn(cluster: Deployment, witness: str, members: list[str]) -> str:
+    """Returns the first of these members whose turn begins, as it does. Every host sees the same turn."""
+    start = time.monotonic()
+    led = set()
+    while time.monotonic() - start < LONGEST_ROUND_S:
+        leader = (cluster.status(witness) or {}).get("leader")
+        led.add(leader)
+        if leader in members and (len(led) > 1 or time.monotonic() - start >= STEADY_S):
+            return leader
+        time.sleep(0.05)
+    raise SystemExit(f"{' and '.join(members)} had no turn, so nothing was made to fail")
 
 
 def wait_for(condition, patience_s=PATIENCE_S):

@@ -9,10 +9,12 @@ from pathlib import Path
 
 from . import network
 from .disk import Disk, Throttle
+from .geography import REFERENCE
 from .shell import run, wait_for
 
 MERIDIAN = Path(__file__).resolve().parents[3] / "meridian"
 PATIENCE_S = 60
+DELAY_TICK_US = 1000
 
 
 class Host:
@@ -28,7 +30,7 @@ class Host:
         run("cc", "-O2", "-shared", "-fPIC", "-o", self._shim, Path(__file__).with_name("wrong_clock.c"))
         network.plug(port)
         network.link_up(port)
-        network.delay(port, cores)
+        network.delay(port, cores, REFERENCE.round_trips_ms[port.site - 1], DELAY_TICK_US, work)
 
     def start_all(self) -> subprocess.Popen[bytes]:
         return self._meridian("start-host", self.port.address, "--layout", self._work / "layout")

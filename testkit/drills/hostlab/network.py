@@ -3,14 +3,12 @@ import contextlib
 import itertools
 import os
 import subprocess
-import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from .shell import run
 
-ROUND_TRIP_MS = 20
 ROUTER = "10.77.0.1"
 MTU = 60000
 # Both ends of a link have this address, so neither needs ARP.
@@ -39,16 +37,20 @@ def open_router() -> None:
     run("mount", "--mkdir", "-t", "tmpfs", "namespaces", "/run/netns")
 
 
-def delay(port: Port, cores: set[int]) -> None:
+def delay(port: Port, cores: set[int], round_trips_ms: Sequence[int], tick_us: int, work: Path) -> subprocess.Popen[bytes]:
     """What the host sends to other sites passes a delay line, which runs on its cores as a network card's driver would."""
+    program = work / "delay_line"
+    if not program.exists():
+        run("cc", "-O2", "-o", program, Path(__file__).with_name("delay_line.c"))
     line, table = f"delay{port.number}", 100 + port.number
     _ip(f"tuntap add {line} mode tun", f"link set {line} mtu {MTU} txqueuelen 20000 up",
         f"route add default dev {line} table {table}", f"route add throw 10.77.{port.site}.0/24 table {table}",
         f"rule add iif {port.link} table {table}")
-    script = Path(__file__).with_name("delay_line.py")
-    process = subprocess.Popen([sys.executable, "-I", script, line, str(ROUND_TRIP_MS / 2)], start_new_session=True)
+    one_way_us = [str(round_trip * 500) for round_trip in round_trips_ms]
+    process = subprocess.Popen([program, line, str(tick_us), *one_way_us], start_new_session=True)
     os.sched_setaffinity(process.pid, cores)
     os.sched_setscheduler(process.pid, os.SCHED_FIFO, os.sched_param(1))
+    return process
 
 
 def plug(port: Port) -> None:

@@ -1,0 +1,125 @@
+"""One run: the load, the fault in the middle of it, and what one member saw meanwhile."""
+import contextlib
+import json
+import shlex
+import signal
+import subprocess
+import time
+from argparse import Namespace
+
+from hostlab import network
+from hostlab.geography import SITE_NAMES
+from hostlab.shell import say, wait_for
+from loaded_cluster import INTO_TURN_S, await_turn
+
+from .cluster import Sites
+from .cpu import Sample
+from .report import Run
+
+PATIENCE_S = 600
+WATCH_EVERY_S = 0.1
+# The last sample is taken while the load still runs.
+LAST_SAMPLE_EARLY_S = 0.5
+
+
+class Drill:
+    def __init__(self, sites: Sites, options: Namespace) -> None:
+        self._sites, self._options = sites, options
+        # The last member is in a small site, and is never struck.
+        *self._members, self._witness = [name for name in sites.hosts if name.startswith("core")]
+        self._run = Run()
+        self._began_s = 0.0
+
+    def run(self) -> Run:
+        sites, run = self._sites, self._run
+        benches = self._start_load()
+        self._began_s = time.monotonic()
+        say("Measuring")
+        run.samples.append(Sample(sites.pids))
+        end_s = self._options.seconds - LAST_SAMPLE_EARLY_S
+        with contextlib.ExitStack() as faults:
+            if self._options.fault != "none":
+                self._watch_until(self._options.at)
+                run.samples.append(Sample(sites.pids))
+                self._strike(faults)
+                if self._now_s() > end_s:
+                    raise SystemExit("sites: the leader's turn came only after the load; give more --seconds")
+            self._watch_until(end_s)
+            run.samples.append(Sample(sites.pids))
+            say("Checking")
+            for bench in benches:
+                bench.wait(PATIENCE_S)
+        run.check_s = self._now_s() - self._options.seconds
+        if not (result := (sites.work / "bench-1.out").read_text()):
+            raise SystemExit("sites: bench gave no result: " + sites.notes_of("bench-1"))
+        run.result = json.loads(result)
+        return run
+
+    def _now_s(self) -> float:
+        return time.monotonic() - self._began_s
+
+    def _start_load(self) -> list[subprocess.Popen[bytes]]:
+        """Returns when the warm-up ends."""
+        sites, options = self._sites, self._options
+        if options.via == "sdk":
+            # Otherwise bench would stop them itself, and spend time on starting them again at the end.
+            for gateway in [name for name in sites.hosts if name.startswith("gateway")]:
+                sites.end(gateway, signal.SIGTERM)
+        words = ["bench", "--rate", options.rate, "--seconds", options.seconds, "--via", options.via, "--step-ms", 250, "--json"]
+        hosts = dict.fromkeys(gateway["host"] for gateway in sites.deployment.gateways)
+        benches = {f"bench-{number}": sites.spawn(f"bench-{number}", host, *words, *shlex.split(options.bench))
+                   for number, host in enumerate(hosts, 1)}
+        sites.pids |= {name: bench.pid for name, bench in benches.items()}
+
+        def is_measuring() -> bool:
+            for name, bench in benches.items():
+                if bench.poll() is not None:
+                    raise SystemExit(f"sites: {name} ended: {sites.notes_of(name)}")
+            return "measuring" in sites.notes_of("bench-1")
+
+        say("Warming up")
+        if not wait_for(is_measuring, PATIENCE_S):
+            raise SystemExit("sites: the load did not begin: " + sites.notes_of("bench-1"))
+        return list(benches.values())
+
+    def _strike(self, faults: contextlib.ExitStack) -> None:
+        sites, options, seats = self._sites, self._options, self._sites.geography.members
+        is_dark = options.fault == "dark"
+        wanted = options.site or [SITE_NAMES[site] for site, count in enumerate(seats) if count == max(seats) or not is_dark]
+        leader = await_turn(sites.deployment, self._witness,
+                            [name for name in self._members if SITE_NAMES[sites.site_of(name)] in wanted])
+        due_s = self._now_s() + INTO_TURN_S
+        site = sites.site_of(leader)
+        struck = [name for name in self._members if sites.site_of(name) == site] if is_dark else [leader]
+        if options.lie:
+            self._lie(next(name for name in (2 * self._members)[self._members.index(leader):] if name not in struck))
+        time.sleep(max(0, due_s - self._now_s()))
+        leader = (sites.deployment.status(self._witness) or {}).get("leader", "nobody")
+        if leader not in struck:
+            raise SystemExit(f"sites: the turn passed to {leader} before the fault could be dealt; the machine is too busy")
+        if is_dark:
+            faults.enter_context(network.filtered(*sites.darkness(struck)))
+        else:
+            sites.end(leader, signal.SIGKILL)
+        self._run.struck = struck
+        self._note(f"{' '.join(struck)} of site {SITE_NAMES[site]} {'dark' if is_dark else 'killed'}, with {leader} leading")
+
+    def _lie(self, liar: str) -> None:
+        if self._sites.spawn("lie", self._sites.hosts[liar], "drill", liar, *self._options.lie.split()).wait():
+            raise SystemExit("sites: " + self._sites.notes_of("lie"))
+        self._note(f"{liar} lies: {self._options.lie}")
+
+    def _watch_until(self, end_s: float) -> None:
+        run = self._run
+        while self._now_s() < end_s:
+            if status := self._sites.deployment.status(self._witness):
+                seated = sorted(set(status["committee"]) - set(run.committee))
+                if run.committee and seated:
+                    run.swaps += len(seated)
+                    left = sorted(set(run.committee) - set(status["committee"]))
+                    self._note(f"epoch {status['epoch']}: {' '.join(seated)} for {' '.join(left)}")
+                run.committee = status["committee"]
+            time.sleep(WATCH_EVERY_S)
+
+    def _note(self, event: str) -> None:
+        self._run.events.append((self._now_s(), event))
