@@ -58,11 +58,26 @@ A gateway that has restarted takes the ledger for unswitched until it has a proo
 `bank:NAME` needed no proof, so it paid there, two days after the switch, what the register's bank had paid by the BIC beside it. Now every identifier
 must fix the bank. The test spares a copy only those limits.
 
-## What the model does not show
+## Copies that race
 
-Its steps are atomic, and a gateway looks before it writes. Two *different* ids of one transaction can therefore both pay if the copies
-race: one that adds an identifier of its agent, or one that is restamped at the switch while the first call has not reached the
-writer. Copies with one id cannot.
+The model's steps were atomic at first, while a gateway looks before it writes. So two *different* ids of one transaction both paid if
+the copies raced, also within one message. I first filed that as a limit. It is none, since one after the other they pay once.
+
+| Cure | Why not, or why |
+|---|---|
+| A lock in each gateway | A bank has two |
+| A cancel under every other id, as a lock on the ledger | Two to nine operations for each payment with a `TxId`, and it burns ids that other payments own |
+| A linked group | Only transfers can be linked |
+| **The other ids go with the submission, and the writer looks again as it signs** | Chosen. The writer is where a bank's operations get their order, and a new life knows all that an old one can still apply |
+
+The gateway still looks first, so that a message keeps its order unless copies really race. One that is overtaken waits for its rival's
+outcome and is decided anew in the same call. `RacingCopiesTest` has the cases, and the model a racing step and a weakening for it.
+
+A writer of 3.0.0 cannot read the new errand, and a spare may learn of the switch after its writer. So a spare that has seen an epoch
+end holds such a call until it has proven whether that was the switch.
+
+The same review found that a copy which was held because of *another* id was answered with that id, as `StsId` and even as `OrgnlUETR`,
+and with "this id has already applied". For a different payment under the same `TxId` that was false. It now gets its own id, and other words.
 
 ## A test that tested nothing
 

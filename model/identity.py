@@ -39,6 +39,7 @@ WEAKENINGS = {
     "west": "an undated TxId is not looked up under the day after",
     "redated": "a flagged TxId is not looked up under earlier dates",
     "gained": "a UETR's TxId is not looked up",
+    "race": "the writer does not look again for the other ids when it signs",
     "former": "former ids are not looked up",
     "ahead": "before the cut-over a gateway pays what is stamped after the ledger time that it has proven",
     "named": "before the cut-over a UETR need not wait if any one identifier fixes its bank",
@@ -259,7 +260,8 @@ class World:
             return "PDNG"
         return "RJCT" if stored.kind == "cancel" else "AM05"
 
-    def send(self, bank: int, tx: Tx) -> str:
+    def send(self, bank: int, tx: Tx, racing: Tx | None = None) -> str:
+        """The racing copy is settled after this one has looked, and before it reaches the writer."""
         ids, is_switched = self.ids[bank], self.copies[bank][2]
         is_payer = self.is_payer(bank, tx) and self.is_due(bank, tx)
         is_own = is_payer and not self.is_held(bank, tx)
@@ -290,6 +292,13 @@ class World:
             return "PDNG"
         if tx.flagged and tx.kind == "neither" and self.without != "flag":
             return "PDNG"
+        if racing is not None and is_switched:
+            used = set(ids)
+            self.send(bank, racing)
+            rivals = {own} if self.without == "race" else {own, *others}
+            rivals |= {ids[each].holds for each in rivals & used if ids[each].kind == "pointer"}
+            if (set(ids) - used) & rivals:
+                return self.send(bank, tx)
         while own in ids:
             own = ids[own].holds
         return self.settle(bank, tx, own, by_old_rules=not is_switched, is_flawed=tx.place > 0)
@@ -480,7 +489,8 @@ class World:
                 else:
                     contents = (tx.content(), tx.former_content())
                     is_repeated = any(each.holds in contents for each in self.ids[bank].values())
-                    self.check(bank, tx, self.send(bank, tx), is_repeated)
+                    racing = self.alter(tx) if dice.random() < 0.2 else None
+                    self.check(bank, tx, self.send(bank, tx, racing), is_repeated)
 
 
 def search(without: str, histories: int) -> tuple[bool, str]:

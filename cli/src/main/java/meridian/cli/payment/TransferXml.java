@@ -240,6 +240,6 @@ final class TransferXml implements PaymentFile {
     private Settlement settlementOf(int row, Answer answer) {
         Extras said = extras.get(row);
         if (said == null) return new Settlement(idOf(row), answer, "");
-        return new Settlement(said.id(), answer, said.salt(), null, said.appliedAt());
+        return new Settlement(said.id(), answer, said.salt(), null, said.appliedAt(), said.similarAt());
     }
 }

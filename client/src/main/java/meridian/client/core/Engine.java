@@ -12,6 +12,7 @@ import meridian.client.core.failover.Departure;
 import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Letter;
 import meridian.client.core.failover.Spare;
+import meridian.client.core.failover.WriterForms;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.Agents;
 import meridian.client.core.read.Balances;
@@ -116,7 +117,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         wishes = tenure.writes().callers().wishes();
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
-        spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
+        spare = new Spare(
+                environment, certificates, nodes, floor, fitness, tenure, early, this::writerForms, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         guests = new Guests(environment, tenure, fitness, reads);
         departure = new Departure(loop, tenure, fitness, spare, guests);
@@ -351,6 +353,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private void agentsChanged() {
         switchover.review();
+    }
+
+    private WriterForms writerForms() {
+        return switchover.writerForms();
     }
 
     private void readHead() {

@@ -25,6 +25,7 @@ import meridian.client.core.port.Environment;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
 import meridian.client.core.write.Inbox;
+import meridian.client.core.write.Rival;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Write;
 import meridian.protocol.agent.AgentView;
@@ -214,8 +215,15 @@ public final class Gateway implements Receiver {
 
     /// The same, for a caller who says which certificate to wait for.
     public CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn, Await await, Duration timeout) {
+        return submit(packed, List.of(), turn, await, timeout);
+    }
+
+    /// The same, for operations that must not be signed if the bank has used a [Rival] of theirs.
+    public CompletableFuture<Answers> submit(
+            byte[] packed, List<Rival> rivals, @Nullable Turn turn, Await await, Duration timeout) {
         requireNonNull(await, "await");
-        var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout));
+        var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout))
+                .unless(rivals);
         environment.store().foresee(packed);
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();

@@ -121,7 +121,7 @@ final class IsoRoutes {
     private static boolean isOwn(Settlement found) {
         boolean isForeign = found.answer().reason().equals(Obstacle.FOREIGN_ACCOUNT.label());
         return !found.answer().status().isOpen()
-                && !(isForeign && found.appliedAt().isEmpty());
+                && !(isForeign && found.warning().isEmpty());
     }
 
     /// The caller has its own directory, which it can correct.

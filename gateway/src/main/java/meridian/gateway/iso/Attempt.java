@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,17 +20,23 @@ import meridian.client.Answers;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
+import meridian.client.core.write.Rival;
 import meridian.protocol.operation.OperationsBuilder;
 import org.jspecify.annotations.Nullable;
 
-/// Carries out one request's decisions, in one submission.
+/// Carries out one request's decisions, in one submission unless copies race.
 ///
 /// A transfer and a rejection both carry their transaction's [Seal], so the gateway's index of ids replays a true
 /// resend by itself. Only where an id turns out to be taken is its operation fetched, and the transaction decided anew.
+/// Its other ids that were found unused go with it as [Rival]s, since a copy may take one before it is signed.
 final class Attempt {
     /// Pending: the id was taken by an operation that never reached the ledger.
     private static final String ID_FREED = "id_freed";
 
+    /// Pending: other copies kept taking ids that it may have had.
+    private static final String CONTENDED = "contended";
+
+    private static final int MOST_SUBMISSIONS = 4;
     private static final int FETCHED_AT_ONCE = 256;
 
     private final Decider decider;
@@ -39,6 +46,9 @@ final class Attempt {
     private final Decision[] decisions;
     private final Settlement[] settlements;
     private final Map<UUID, CompletableFuture<Optional<Stored>>> fetched = new ConcurrentHashMap<>();
+
+    /// By transaction, the used ids that its decision has taken into account.
+    private final Map<Integer, Set<UUID>> weighed = new ConcurrentHashMap<>();
 
     Attempt(Decider decider, SaltKeys keys, List<Instruction> instructions, LedgerCalls ledger) {
         this.decider = decider;
@@ -57,8 +67,7 @@ final class Attempt {
     }
 
     CompletableFuture<List<Settlement>> settle(@Nullable Turn turn) {
-        return look(where(this::writes), 1, LedgerCalls.ANY_HEIGHT)
-                .thenCompose(_ -> write(where(this::writes), turn))
+        return lookAndWrite(where(this::writes), turn, MOST_SUBMISSIONS)
                 .thenCompose(_ -> lookOrFail(where(this::isUnanswered), LedgerCalls.ANY_HEIGHT))
                 // That an id is unused holds only at the newest height.
                 .thenCompose(_ -> lookOrFail(where(this::isUnanswered), LedgerCalls.NEWEST))
@@ -72,16 +81,40 @@ final class Attempt {
                 });
     }
 
-    private CompletableFuture<Void> write(List<Integer> some, @Nullable Turn turn) {
+    private CompletableFuture<Void> lookAndWrite(List<Integer> some, @Nullable Turn turn, int submissionsLeft) {
+        return look(some, 1, LedgerCalls.ANY_HEIGHT)
+                .thenCompose(_ -> write(some.stream().filter(this::writes).toList(), turn))
+                .thenCompose(overtaken -> tryAgain(overtaken, submissionsLeft - 1));
+    }
+
+    private CompletableFuture<Void> tryAgain(List<Integer> some, int submissionsLeft) {
+        if (!some.isEmpty() && submissionsLeft > 0) return orFail(some, lookAndWrite(some, null, submissionsLeft));
+        for (int i : some) settlements[i] = Settlement.uncertified(decisions[i].id(), Status.PENDING, CONTENDED);
+        return CompletableFuture.allOf();
+    }
+
+    /// Completes with those that a rival has overtaken.
+    private CompletableFuture<List<Integer>> write(List<Integer> some, @Nullable Turn turn) {
+        var rivals = new ArrayList<Rival>();
         var operations = new OperationsBuilder(decider.bank(), 2 * some.size());
         var salts = new ArrayList<String>(some.size());
         for (int i : some) {
             var write = (Decision.Write) decisions[i];
             Seal seal = keys.seal(write.content());
+            Set<UUID> known = weighed.getOrDefault(i, Set.of());
+            for (UUID id : decider.idsOf(instructions.get(i).identity())) {
+                if (!id.equals(write.id()) && !known.contains(id)) rivals.add(new Rival(salts.size(), id));
+            }
             salts.add(seal.salt());
             operations.add(write.operation(seal));
         }
-        return ledger.submit(operations.packed(), turn).thenAccept(answers -> take(some, salts, answers));
+        return ledger.submit(operations.packed(), rivals, turn).thenApply(answers -> {
+            take(some, salts, answers);
+            return IntStream.range(0, some.size())
+                    .filter(at -> answers.reason(at).equals(Rival.REASON))
+                    .mapToObj(some::get)
+                    .toList();
+        });
     }
 
     private void take(List<Integer> sent, List<String> salts, Answers answers) {
@@ -106,7 +139,11 @@ final class Attempt {
     }
 
     private CompletableFuture<Void> lookOrFail(List<Integer> some, long minHeight) {
-        return look(some, 0, minHeight).exceptionally(failure -> {
+        return orFail(some, look(some, 0, minHeight));
+    }
+
+    private CompletableFuture<Void> orFail(List<Integer> some, CompletableFuture<Void> step) {
+        return step.exceptionally(failure -> {
             for (int i : some) settlements[i] = unavailable(decisions[i].id(), failure);
             return null;
         });
@@ -141,6 +178,7 @@ final class Attempt {
         return CompletableFuture.allOf(ids.stream().map(id -> fetch(id, stored)).toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
                     decisions[i] = decider.decide(instructions.get(i), stored, keys);
+                    weighed.put(i, stored.keySet());
                     if (decisions[i] instanceof Decision.Repeat(Settlement found)) settlements[i] = found;
                 })
                 .exceptionally(failure -> {

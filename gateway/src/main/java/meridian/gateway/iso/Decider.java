@@ -57,15 +57,17 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 .map(id -> stored.get(followed(id, stored)))
                 .filter(each -> each != null && (!kindred.contains(each.id()) || hasPaidAsMuch(each, sent)))
                 .toList();
-        if (found.isEmpty()) return decide(sent, followed(ownId(identity), stored));
+        UUID own = followed(ownId(identity), stored);
+        if (found.isEmpty()) return decide(sent, own);
         Settlement best = found.stream()
                 .map(each -> answerFrom(each, sent, Likeness.judge(sent, each, keys)))
+                .map(each -> kindred.contains(each.id()) ? besideAnother(own, each) : each)
                 .min(Comparator.comparingInt(Decider::rank))
                 .orElseThrow();
         return new Decision.Repeat(found.stream()
                 .filter(each -> each.outcome().isApplied() && !best.answer().isApplied())
                 .findFirst()
-                .map(best::thoughApplied)
+                .map(paid -> kindred.contains(paid.id()) ? best.thoughSimilar(paid) : best.thoughApplied(paid))
                 .orElse(best));
     }
 
@@ -159,6 +161,16 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         Obstacle why = whyOnlyLooks(sent);
         if (why == null && kindredIds(identity).contains(stored.id())) why = whyOwnIdMayYetPay(identity);
         return why == null ? judged : Settlement.uncertified(stored.id(), Status.INVALID, why.label());
+    }
+
+    /// What a kindred id has paid may be another payment, unless its seal shows otherwise. So the answer speaks of
+    /// this one's own id, which has not applied.
+    private static Settlement besideAnother(UUID own, Settlement judged) {
+        if (judged.answer().isApplied()) return judged;
+        return judged.answer().reason().startsWith(Settlement.CONTENT_NOT_COMPARED)
+                ? Settlement.uncertified(own, Status.INVALID, Obstacle.POSSIBLE_DUPLICATE.label())
+                : Settlement.uncertified(
+                        own, judged.answer().status(), judged.answer().reason());
     }
 
     /// A copy with another header, or a gateway of 3.0.0, would not find the kindred id that has paid.

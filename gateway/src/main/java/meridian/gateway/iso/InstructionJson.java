@@ -97,8 +97,8 @@ public final class InstructionJson {
         }
     }
 
-    /// An ordinary outcome for each, with its `salt` and `applied_at` if it has them, and the stored accounts if they
-    /// differ.
+    /// An ordinary outcome for each, with its `salt`, `applied_at` and `similar_at` if it has them, and the stored
+    /// accounts if they differ.
     public static void writeOutcomes(JsonGenerator json, List<Settlement> settlements, Roster roster) {
         json.writeStartArray();
         for (Settlement settlement : settlements) {
@@ -106,6 +106,7 @@ public final class InstructionJson {
             OutcomeJson.writeFields(json, settlement.id().toString(), settlement.answer());
             writeUnlessEmpty(json, "salt", settlement.salt());
             writeUnlessEmpty(json, "applied_at", settlement.appliedAt());
+            writeUnlessEmpty(json, "similar_at", settlement.similarAt());
             if (settlement.stored() != null) {
                 json.writeStringProperty("from", nameOf(settlement.stored().from(), roster));
                 json.writeStringProperty("to", nameOf(settlement.stored().to(), roster));
@@ -122,7 +123,7 @@ public final class InstructionJson {
     }
 
     /// What [#writeOutcomes] adds to an ordinary outcome, and its id. Each text is empty if it is absent.
-    public record Extras(UUID id, String salt, String appliedAt, String from, String to) {}
+    public record Extras(UUID id, String salt, String appliedAt, String similarAt, String from, String to) {}
 
     public static void readExtras(byte[] outcomes, Consumer<Extras> each) {
         try (JsonParser json = JsonMapper.shared().createParser(outcomes)) {
@@ -134,6 +135,7 @@ public final class InstructionJson {
                         Vocabulary.id(texts.getOrDefault("id", "")),
                         texts.getOrDefault("salt", ""),
                         texts.getOrDefault("applied_at", ""),
+                        texts.getOrDefault("similar_at", ""),
                         texts.getOrDefault("from", ""),
                         texts.getOrDefault("to", "")));
                 texts.clear();

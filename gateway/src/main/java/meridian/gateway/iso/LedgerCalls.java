@@ -25,6 +25,7 @@ import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.client.core.write.Rival;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
@@ -102,8 +103,8 @@ final class LedgerCalls {
         });
     }
 
-    CompletableFuture<Answers> submit(byte[] packed, @Nullable Turn turn) {
-        return gateway.submit(packed, turn, await, timeLeft()).thenApplyAsync(answers -> answers, executor);
+    CompletableFuture<Answers> submit(byte[] packed, List<Rival> rivals, @Nullable Turn turn) {
+        return gateway.submit(packed, rivals, turn, await, timeLeft()).thenApplyAsync(answers -> answers, executor);
     }
 
     /// Submits operations in this order, and fails unless each gets a certified outcome, or another has its id.

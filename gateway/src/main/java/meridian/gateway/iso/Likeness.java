@@ -52,7 +52,7 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
         // The directory may have changed since.
         boolean areAsSent = transfer.from().equals(sent.from()) && transfer.to().equals(sent.to());
         if (areAsSent || found.salt().isEmpty()) return found;
-        return new Settlement(found.id(), found.answer(), found.salt(), transfer, "");
+        return new Settlement(found.id(), found.answer(), found.salt(), transfer, "", "");
     }
 
     /// A rejection from before 3.0.0 has no reason, so the present one is all there is.

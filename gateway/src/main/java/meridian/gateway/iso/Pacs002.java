@@ -48,9 +48,9 @@ public final class Pacs002 {
     private static void writeStatus(XmlOutput xml, Payment payment, Settlement settlement) {
         Answer answer = settlement.answer();
         References original = payment.transaction().references();
-        UUID id = settlement.id();
+        UUID uetr = payment.instruction().identity().uetr();
         Verdict verdict = Verdict.of(answer);
-        xml.open("TxInfAndSts").text("StsId", Ids.compact(id));
+        xml.open("TxInfAndSts").text("StsId", Ids.compact(settlement.id()));
         xml.open("OrgnlGrpInf")
                 .text("OrgnlMsgId", payment.message().id())
                 .text("OrgnlMsgNmId", payment.message().version())
@@ -58,7 +58,7 @@ public final class Pacs002 {
         xml.text("OrgnlInstrId", original.instruction())
                 .text("OrgnlEndToEndId", original.endToEnd())
                 .text("OrgnlTxId", original.transaction())
-                .text("OrgnlUETR", original.uetr().isEmpty() ? "" : Ids.uetr(id))
+                .text("OrgnlUETR", uetr == null ? "" : Ids.uetr(uetr))
                 .text("TxSts", verdict.status());
         if (!verdict.detail().isEmpty()) {
             xml.open("StsRsnInf");

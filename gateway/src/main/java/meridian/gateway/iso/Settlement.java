@@ -7,19 +7,22 @@ import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
 /// What became of one transaction. A certified answer is this transaction's own, or the cancel that used up its id,
-/// whose reason is the [Obstacle] if it was a rejection. A conflict means that the id is certified to be another's.
-/// Both are final, and no other answer is.
+/// whose reason is the [Obstacle] if it was a rejection. A conflict means that the id, or its `TxId`, is certified to
+/// be
+/// another's. Both are final, and no other answer is.
 ///
 /// @param id under which it was settled, or would be
 /// @param salt opens the [Seal] of a transaction that is on the ledger; otherwise empty
 /// @param stored the ledger's transfer, if an earlier directory gave it other accounts than those that were sent
 /// @param appliedAt if it is not shown to be paid and yet its id has applied, the height and index; otherwise empty
-public record Settlement(UUID id, Answer answer, String salt, Operation.@Nullable Transfer stored, String appliedAt) {
+/// @param similarAt likewise, if another id has paid this amount under its `TxId`. That may be this payment or another
+public record Settlement(
+        UUID id, Answer answer, String salt, Operation.@Nullable Transfer stored, String appliedAt, String similarAt) {
     /// The reason of a transfer that release 1.0.0 paid, which can be compared by accounts and amount only.
     public static final String CONTENT_NOT_COMPARED = "content_not_compared";
 
     public Settlement(UUID id, Answer answer, String salt) {
-        this(id, answer, salt, null, "");
+        this(id, answer, salt, null, "", "");
     }
 
     public static Settlement uncertified(UUID id, Status status, String reason) {
@@ -27,13 +30,22 @@ public record Settlement(UUID id, Answer answer, String salt, Operation.@Nullabl
     }
 
     Settlement thoughApplied(Stored applied) {
-        Answer outcome = applied.outcome();
         UUID shown = answer.status().isCertified() ? id : applied.id();
-        return new Settlement(shown, answer, salt, stored, Ids.position(outcome.height(), outcome.index()));
+        return new Settlement(shown, answer, salt, stored, placeOf(applied), "");
     }
 
-    /// For a person who might pay it again. Empty unless [#appliedAt] is given.
+    Settlement thoughSimilar(Stored applied) {
+        return new Settlement(id, answer, salt, stored, "", placeOf(applied));
+    }
+
+    private static String placeOf(Stored applied) {
+        return Ids.position(applied.outcome().height(), applied.outcome().index());
+    }
+
+    /// For a person who might pay it again. Empty unless [#appliedAt] or [#similarAt] is given.
     public String warning() {
+        if (!similarAt.isEmpty())
+            return "its TxId has paid this amount at " + similarAt + ", under another id; check that payment";
         return appliedAt.isEmpty() ? "" : "this id has already applied at " + appliedAt + "; do not pay it again";
     }
 }

@@ -157,8 +157,10 @@ class DeciderTest {
         Instruction copy = dated(txId("T") + (gains.contains("UETR") ? UETR : ""), later);
 
         assertEquals(expected, said(copy));
-        if (decide(copy) instanceof Decision.Repeat(Settlement found))
-            assertEquals(List.of(paid, "7/0"), List.of(found.id(), found.appliedAt()));
+        if (decide(copy) instanceof Decision.Repeat(Settlement found)) {
+            assertNotEquals(paid, found.id());
+            assertEquals(List.of("", "7/0"), List.of(found.appliedAt(), found.similarAt()));
+        }
     }
 
     @Test

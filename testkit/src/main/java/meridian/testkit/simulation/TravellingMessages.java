@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.protocol.agent.AgentRegister;
@@ -135,14 +136,15 @@ public final class TravellingMessages {
     }
 
     private void post(Original original, SimGateway gateway, String message, Duration timeout, boolean isSameContent) {
-        new MessageDesk(gateway.world, gateway.core().bank()).post(gateway, message, Listing.OWN, timeout, report -> {
+        send(gateway, message, timeout, report -> {
             Matcher status = STATUS.matcher(report);
             if (!status.find()) throw new AssertionError("no status in " + report);
             if (status.group(1).equals("ACSC")) {
                 String first = places.putIfAbsent(original, status.group(2));
                 require(first == null || first.equals(status.group(2)), original, "was paid twice");
             }
-            Matcher applied = Pattern.compile("already applied at ([0-9/]+)").matcher(report);
+            Matcher applied = Pattern.compile("(?:already applied|this amount) at ([0-9/]+)")
+                    .matcher(report);
             if (applied.find()) {
                 String first = places.putIfAbsent(original, applied.group(1));
                 require(first == null || first.equals(applied.group(1)), original, "has applied twice");
@@ -151,6 +153,11 @@ public final class TravellingMessages {
             String earlier = finalStatuses.putIfAbsent(original, status.group(1));
             require(earlier == null || earlier.equals(status.group(1)), original, "was both paid and rejected");
         });
+    }
+
+    /// Sends any pacs.008 from the account `payer` to `payee`, and passes its report on.
+    public static void send(SimGateway gateway, String message, Duration timeout, Consumer<String> report) {
+        new MessageDesk(gateway.world, gateway.core().bank()).post(gateway, message, Listing.OWN, timeout, report);
     }
 
     private static void require(boolean holds, Original original, String otherwise) {

@@ -7,6 +7,8 @@ import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -28,19 +30,20 @@ class ResendsApiTest extends MessagesOverHttp {
 
         assertAlreadyApplied(first, send(pacs008("named", sent.replace(member("B01"), member("bank:B01")))));
         String enriched = sent.replace(member("B01"), "<BICFI>ZZZZDEFF</BICFI>" + member("B01"));
-        assertAlreadyApplied(first, send(pacs008("enriched", enriched)));
-        assertAlreadyApplied(first, send(pacs008("next day", sent).replace("01-05T09", "01-06T00")));
+        assertSimilar("RJCT AM05", first, send(pacs008("enriched", enriched)));
+        assertSimilar("RJCT AM05", first, send(pacs008("next day", sent).replace("01-05T09", "01-06T00")));
         assertEquals("1001.00", balance("B02-1"));
     }
 
     @Test
     void aCopyThatHasGainedAUetrIsNotPaidAgain() throws Exception {
         String first = send(pacs008("plain", withIds(20, "<TxId>TX-20</TxId>")));
-        String copy = send(pacs008("tracked", withIds(20, "<TxId>TX-20</TxId><UETR>" + randomUUID() + "</UETR>")));
+        UUID uetr = randomUUID();
+        String copy = send(pacs008("tracked", withIds(20, "<TxId>TX-20</TxId><UETR>" + uetr + "</UETR>")));
 
-        assertEquals(List.of("PDNG possible_duplicate"), statusesWithReasons(copy));
-        assertTrue(
-                copy.contains("already applied at " + field(first, "ClrSysRef").getFirst()), copy);
+        assertSimilar("PDNG possible_duplicate", first, copy);
+        assertEquals(List.of(uetr.toString()), field(copy, "OrgnlUETR"));
+        assertEquals(List.of(uetr.toString().replace("-", "")), field(copy, "StsId"));
         assertEquals("1001.00", balance("B02-20"));
     }
 
@@ -160,6 +163,15 @@ class ResendsApiTest extends MessagesOverHttp {
         assertEquals(field(first, "StsId"), field(report, "StsId"));
         String place = field(first, "ClrSysRef").getFirst();
         assertTrue(report.contains("this id has already applied at " + place + ";"), report);
+    }
+
+    /// It may be another payment, so the report must not say that its id has applied.
+    private static void assertSimilar(String status, String first, String report) throws Exception {
+        assertEquals(List.of(status), statusesWithReasons(report));
+        assertNotEquals(field(first, "StsId"), field(report, "StsId"));
+        String place = field(first, "ClrSysRef").getFirst();
+        assertTrue(report.contains("its TxId has paid this amount at " + place + ", under another id"), report);
+        assertFalse(report.contains("already applied"), report);
     }
 
     private static String translated(UUID id, String bank, String agent) {

@@ -11,6 +11,7 @@ import meridian.client.Basis;
 import meridian.client.Lookup;
 import meridian.client.Status;
 import meridian.client.Turn;
+import meridian.client.core.write.Rival;
 import meridian.client.core.write.Submission;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.vote.Certificate;
@@ -57,7 +58,11 @@ sealed interface Errand extends Writable {
                     Used.class,
                     in -> new Used(
                             in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Submission.MAX_OPERATIONS)))))
-            .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)));
+            .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)))
+            .with(
+                    10,
+                    SubmitUnless.class,
+                    in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)));
 
     /// The asker's, which the answer repeats.
     long number();
@@ -85,6 +90,19 @@ sealed interface Errand extends Writable {
                 if (turn.after() != null) writeId(out, turn.after());
             }
             out.u8(await.ordinal()).bytes(answered.toByteArray()).bytes(operations.array());
+        }
+    }
+
+    /// One that has rivals. It is sent only after the switch to version 3 of the rules.
+    record SubmitUnless(Submit submit, List<Rival> rivals) implements Errand {
+        @Override
+        public long number() {
+            return submit.number();
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(submit).list(rivals);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import meridian.client.Answer;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
@@ -41,6 +42,7 @@ final class Forwards {
     private final Floor floor;
     private final Callers callers;
     private final EarlyCertificates early;
+    private final Supplier<WriterForms> forms;
     private final Runnable askedToTakeOver;
     private final SequencedSet<Submission> unsent = new LinkedHashSet<>();
     private final Map<Long, Sent> sent = new HashMap<>();
@@ -51,7 +53,14 @@ final class Forwards {
     private long nextNumber;
     private int operationsInLongLists;
 
-    Forwards(Loop loop, Floor floor, Callers callers, EarlyCertificates early, Runnable askedToTakeOver) {
+    Forwards(
+            Loop loop,
+            Floor floor,
+            Callers callers,
+            EarlyCertificates early,
+            Supplier<WriterForms> forms,
+            Runnable askedToTakeOver) {
+        this.forms = forms;
         this.askedToTakeOver = askedToTakeOver;
         this.early = early;
         this.loop = loop;
@@ -126,7 +135,7 @@ final class Forwards {
                 case Errand.AskShown question when question.equals(Errand.TAKE_OVER) -> askedToTakeOver.run();
                 case Errand.AskShown question -> current.send(Errand.encode(question.answer()));
                 case Errand.Late late -> early.adopt(late.certificate());
-                case Errand.Submit _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
+                case Errand.Submit _, Errand.SubmitUnless _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
             }
         }
         sendMore();
@@ -149,7 +158,8 @@ final class Forwards {
         forwarded.forgetBelow(Long.MAX_VALUE);
     }
 
-    void expire(long indexedHeight) {
+    void tick(long indexedHeight) {
+        sendMore();
         forwarded.forgetBelow(indexedHeight);
         unsent.removeIf(Submission::isAnswered);
         long now = loop.nanoTime();
@@ -163,6 +173,8 @@ final class Forwards {
 
     private void sendMore() {
         while (line != null && line.hasRoom() && !unsent.isEmpty()) {
+            boolean hasRivals = !unsent.getFirst().rivals().isEmpty();
+            if (hasRivals && forms.get() == WriterForms.UNPROVEN) return;
             Submission next = unsent.removeFirst();
             if (next.isAnswered()) continue;
             long number = nextNumber++;
@@ -173,8 +185,9 @@ final class Forwards {
             var operations = new Bytes(next.operations());
             long leftNanos = leftUntil(next.deadlineNanos());
             var turn = callers.finished().turnOf(next);
-            line.send(Errand.encode(
-                    new Errand.Submit(number, leftNanos, turn, next.await(), next.answered(), operations)));
+            var submit = new Errand.Submit(number, leftNanos, turn, next.await(), next.answered(), operations);
+            boolean sendsRivals = hasRivals && forms.get() == WriterForms.NEW;
+            line.send(Errand.encode(sendsRivals ? new Errand.SubmitUnless(submit, next.rivals()) : submit));
         }
     }
 

@@ -13,6 +13,7 @@ import meridian.client.Lookup;
 import meridian.client.Reasons;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Fitness;
+import meridian.client.core.write.Rival;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Tenure;
 import meridian.protocol.committee.Peer;
@@ -152,7 +153,8 @@ public final class Guests {
 
         private void run(Errand errand) {
             switch (errand) {
-                case Errand.Submit submit -> submit(submit);
+                case Errand.Submit submit -> submit(submit, List.of());
+                case Errand.SubmitUnless unless -> submit(unless.submit(), unless.rivals());
                 case Errand.Find find -> {
                     var _ = reads.lookup(find.id(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
                             .whenComplete((lookup, _) -> answer(new Errand.Found(find.number(), lookup)));
@@ -173,15 +175,16 @@ public final class Guests {
             answer(new Errand.Late(0, late));
         }
 
-        private void submit(Errand.Submit errand) {
+        private void submit(Errand.Submit errand, List<Rival> rivals) {
             Submission submission;
             try {
                 submission = Submission.of(
-                        errand.operations().array(),
-                        errand.turn(),
-                        errand.await(),
-                        loop.nanoTime(),
-                        loop.nanoTime() + errand.timeoutNanos());
+                                errand.operations().array(),
+                                errand.turn(),
+                                errand.await(),
+                                loop.nanoTime(),
+                                loop.nanoTime() + errand.timeoutNanos())
+                        .unless(rivals);
             } catch (IllegalArgumentException _) {
                 return; // A sound spare has checked the same, so nobody waits for an answer.
             }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
@@ -89,6 +90,7 @@ public final class Spare {
             Fitness fitness,
             Tenure tenure,
             EarlyCertificates early,
+            Supplier<WriterForms> forms,
             Runnable readHead) {
         this.environment = environment;
         this.loop = environment.loop();
@@ -98,7 +100,7 @@ public final class Spare {
         this.fitness = fitness;
         this.tenure = tenure;
         this.readHead = readHead;
-        forwards = new Forwards(loop, floor, tenure.writes().callers(), early, this::askedToTakeOver);
+        forwards = new Forwards(loop, floor, tenure.writes().callers(), early, forms, this::askedToTakeOver);
         nextProbeNanos = loop.nanoTime();
         unstalledNanos = heardNanos = loop.nanoTime() - OVERDUE_NANOS;
     }
@@ -145,7 +147,7 @@ public final class Spare {
     }
 
     public void tick() {
-        forwards.expire(tenure.chain().indexedHeight());
+        forwards.tick(tenure.chain().indexedHeight());
         if (tenure.isOpening() && isCutOff()) answerWaiting();
         review();
     }

@@ -3,6 +3,7 @@ package meridian.client.core.read;
 import java.util.Set;
 import meridian.client.GatewayState;
 import meridian.client.core.failover.Letter;
+import meridian.client.core.failover.WriterForms;
 import meridian.client.core.port.GatewayStore.Marker;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.write.Tenure;
@@ -12,8 +13,7 @@ import meridian.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /// A gateway's part in the switch to version 3 of the rules, which closes every bank's chain. Only this release can
-/// open
-/// one again, so an earlier one pays nothing more. Nor may it by way of this one.
+/// open one again, so an earlier one pays nothing more. Nor may it by way of this one.
 public final class Switchover {
     private final Certificates certificates;
     private final Tenure tenure;
@@ -30,8 +30,8 @@ public final class Switchover {
     }
 
     /// An epoch that ends with no change of members is almost surely the switch, so a writer opens at once, and does
-    /// not
-    /// wait three round trips for the proof. A wrong guess costs one opening. It also puts it ahead of its spares.
+    /// not wait three round trips for the proof. A wrong guess costs one opening. It also puts it ahead of its
+    /// spares.
     public void committeeChanged(Committee previous, Committee next) {
         if (agents.view().cutOver() != null) return;
         boolean isSame = Set.copyOf(previous.members()).equals(Set.copyOf(next.members()));
@@ -50,11 +50,16 @@ public final class Switchover {
     /// from before the switch.
     public boolean admits(Letter letter) {
         if (!letter.isOfEarlierSpare()) return true;
-        // The switch ends an epoch, and the opening was applied in this one at the latest.
-        long beforeEpoch = certificates.epochs().current().firstHeight() - 1;
-        if (tenure.state() == GatewayState.WRITING && agents.isBeforeSwitch(beforeEpoch))
+        if (tenure.state() == GatewayState.WRITING && writerForms() == WriterForms.EARLIER)
             earlyOpening = tenure.opening();
         return letter.opening().equals(earlyOpening);
+    }
+
+    /// The switch ends an epoch, and any opening that is known here was applied in this one at the latest.
+    public WriterForms writerForms() {
+        if (agents.hasNewForms()) return WriterForms.NEW;
+        long beforeEpoch = certificates.epochs().current().firstHeight() - 1;
+        return agents.isBeforeSwitch(beforeEpoch) ? WriterForms.EARLIER : WriterForms.UNPROVEN;
     }
 
     private void reopenIfClosedAt(long height) {

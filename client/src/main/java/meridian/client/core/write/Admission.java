@@ -2,6 +2,7 @@ package meridian.client.core.write;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -37,6 +38,7 @@ public final class Admission {
     private final byte[] packed;
     private final OperationCursor cursor;
     private int position;
+    private int nextRival;
     /// The last parcel that held an id and had no certificate.
     private @Nullable Parcel awaited;
 
@@ -71,8 +73,30 @@ public final class Admission {
         for (int expected = 0; cursor.next(); position++) {
             if (position >= expected) expected += expect(ahead, ids);
             if (cursor.linked()) admitGroup();
-            else if (!submission.isAnswered(position) && !replay()) admitNew(1, cursor.end() - cursor.start());
+            else if (!submission.isAnswered(position) && !replay() && !yieldsToRival())
+                admitNew(1, cursor.end() - cursor.start());
         }
+    }
+
+    private boolean yieldsToRival() {
+        List<Rival> rivals = submission.rivals();
+        while (denial == null
+                && nextRival < rivals.size()
+                && rivals.get(nextRival).position() <= position) {
+            Rival rival = rivals.get(nextRival++);
+            if (rival.position() == position && isUsed(rival.id())) {
+                submission.answer(position, Status.CONFLICT, Rival.REASON);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isUsed(UUID id) {
+        long high = id.getMostSignificantBits();
+        long low = id.getLeastSignificantBits();
+        return outbox.ids().find(high, low) != OpenIds.ABSENT
+                || store.find(high, low, packed, cursor.start(), cursor.end()) != null;
     }
 
     private int expect(OperationCursor ahead, long[] ids) {

@@ -51,6 +51,7 @@ public final class Submission implements Answers {
     private @Nullable BitSet unproven;
 
     private @Nullable BitSet unused;
+    private List<Rival> rivals = List.of();
     private boolean isGuest;
     private boolean isForwarded;
     private boolean mayBeSigned;
@@ -94,6 +95,21 @@ public final class Submission implements Answers {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
         return new Submission(operations, count, turn, await, calledNanos, deadlineNanos);
+    }
+
+    /// Before it is handed to the loop. They are in the order of their positions, none of which is in a linked group.
+    public Submission unless(List<Rival> any) {
+        int last = 0;
+        for (Rival rival : any) {
+            require(rival.position() >= last && rival.position() < size(), "a rival id is out of order");
+            last = rival.position();
+        }
+        rivals = any;
+        return this;
+    }
+
+    public List<Rival> rivals() {
+        return rivals;
     }
 
     public CompletableFuture<Answers> future() {
