@@ -197,6 +197,7 @@ public final class BankFolder {
                     node.address(),
                     loopback(node.address().port() + 1, null)));
         }
+        files.createTokens(bank.name());
         var gateways = files.writeGateway("gateway-" + bank.name(), List.of(bank.name()), gatewayHttp, Duration.ZERO);
         var file = new ClusterFile(
                 ClusterFile.VERSION,

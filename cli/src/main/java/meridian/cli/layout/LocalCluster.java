@@ -20,6 +20,9 @@ public final class LocalCluster {
     private static final int CORES_PER_GATEWAY = 8;
     private static final int MAX_DEFAULT_GATEWAYS = 4;
 
+    /// Each bank keeps about fifteen files open, and some systems allow a process 4,096.
+    private static final int MAX_DEFAULT_BANKS_PER_GATEWAY = 250;
+
     @Mixin
     ClusterOption dir = new ClusterOption();
 
@@ -35,7 +38,7 @@ public final class LocalCluster {
     }
 
     private Cluster create() throws IOException {
-        Size size = options.size(Math.clamp(Machine.current().cores() / CORES_PER_GATEWAY, 1, MAX_DEFAULT_GATEWAYS));
+        Size size = options.size(defaultGateways());
         Placement placement = Placement.of(size, options.basePort(), _ -> List.of(Placement.LOOPBACK), Map.of());
         // The ports go into the genesis, so find a clash while another base port can still be chosen.
         for (Spot process : placement.all()) {
@@ -45,6 +48,11 @@ public final class LocalCluster {
         Opening opening = options.opening(size);
         Terminal.note("Creating a ledger of " + opening.state().accounts() + " accounts in " + dir.dir());
         return Sandbox.create(dir.dir(), placement, opening, options.drill());
+    }
+
+    private int defaultGateways() {
+        int byCores = Math.clamp(Machine.current().cores() / CORES_PER_GATEWAY, 1, MAX_DEFAULT_GATEWAYS);
+        return Math.max(byCores, Math.ceilDiv(options.banks(), MAX_DEFAULT_BANKS_PER_GATEWAY));
     }
 
     private Cluster reopen() throws IOException {

@@ -22,13 +22,15 @@ public record Opening(Spellings spellings, OpeningBalances balances) {
     private static final long MAX_NUMBERED_ACCOUNTS = 1_000_000_000;
 
     /// Accounts numbered from 1 in every bank, each with 100,000 units of the currency.
-    public static Opening numbered(long accounts, Spellings spellings) {
+    public static Opening numbered(long accounts, BankShares shares, Spellings spellings) {
         int banks = spellings.banks().size();
         if (accounts < banks || accounts > MAX_NUMBERED_ACCOUNTS) {
             throw new CommandFailure(
                     "--accounts is from " + banks + ", one for each bank, to " + MAX_NUMBERED_ACCOUNTS);
         }
-        return new Opening(spellings, OpeningBalances.generated(banks, accounts, spellings.balance(NUMBERED_BALANCE)));
+        return new Opening(
+                spellings,
+                OpeningBalances.generated(shares.accounts(banks, accounts), spellings.balance(NUMBERED_BALANCE)));
     }
 
     /// Reads CSV with the columns `account,balance`.

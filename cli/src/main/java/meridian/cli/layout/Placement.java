@@ -47,7 +47,7 @@ record Placement(
                 case CORE -> inTurn(names, 0, size.cores());
                 case STANDBY -> inTurn(names, size.cores(), size.standbys());
                 case WATCHER -> inTurn(names, voters, size.watchers());
-                case GATEWAY -> byLoad(names, size.gateways());
+                case GATEWAY -> byLoad(names, size.shares().work(names.size()), size.gateways());
             };
             for (int i = 0; i < owners.size(); i++) {
                 String host = hosts.apply(kind).get(i % hosts.apply(kind).size());
@@ -114,8 +114,8 @@ record Placement(
                 .toList();
     }
 
-    /// Evens out the gateways' work, given that bank sizes fall as 1/rank.
-    private static List<List<String>> byLoad(List<String> banks, int gateways) {
+    /// Evens out the gateways' work.
+    private static List<List<String>> byLoad(List<String> banks, double[] work, int gateways) {
         var groups = new ArrayList<List<String>>();
         for (int i = 0; i < gateways; i++) groups.add(new ArrayList<>());
         var loads = new double[gateways];
@@ -125,7 +125,7 @@ record Placement(
                     .min(Comparator.comparingDouble(i -> loads[i]))
                     .orElseThrow();
             groups.get(lightest).add(banks.get(rank - 1));
-            loads[lightest] += 1.0 / rank;
+            loads[lightest] += work[rank - 1];
         }
         return groups;
     }

@@ -107,15 +107,15 @@ final class ProcessFiles {
         return entry(name, bank, http, token(dir.resolve(name, TOKEN)));
     }
 
-    /// Makes the banks' tokens too, and returns an entry for each bank.
-    ///
+    void createTokens(String bank) throws IOException {
+        BankTokens.createMissing(dir.resolve(BANKS, bank));
+        token(dir.resolve(BANKS, bank, TOKEN));
+    }
 
+    /// Returns an entry for each bank, which must have its tokens.
     List<Entry> writeGateway(String name, List<String> banks, Http http, Duration batchTick) throws IOException {
         var entries = new ArrayList<Entry>();
-        for (String bank : banks) {
-            BankTokens.createMissing(dir.resolve(BANKS, bank));
-            entries.add(entry(name, bank, http, token(dir.resolve(BANKS, bank, TOKEN))));
-        }
+        for (String bank : banks) entries.add(entry(name, bank, http, token(dir.resolve(BANKS, bank, TOKEN))));
         writeGatewaySettings(name, banks, http, batchTick, false);
         return entries;
     }

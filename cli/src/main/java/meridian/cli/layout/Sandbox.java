@@ -70,9 +70,14 @@ final class Sandbox {
     }
 
     private void writeGenesis(Opening opening) throws IOException {
-        var founders = new ArrayList<SignedDescription>();
-        for (String bank : opening.spellings().banks()) founders.add(files.createBank(bank, null, plansOf(bank)));
+        List<SignedDescription> founders = AtOnce.map(opening.spellings().banks(), this::createBank);
         BankFolder.writeGenesis(dir, opening, Parameters.defaults(), founders);
+    }
+
+    private SignedDescription createBank(String bank) throws IOException {
+        SignedDescription description = files.createBank(bank, null, plansOf(bank));
+        files.createTokens(bank);
+        return description;
     }
 
     private List<NodePlan> plansOf(String bank) {

@@ -23,7 +23,7 @@ final class SandboxOptions {
     @Option(
             names = "--accounts",
             paramLabel = "N",
-            description = "Funded accounts in all, shared evenly by the banks and numbered from 1 (default: 100000).")
+            description = "Funded accounts in all, numbered from 1 in each bank (default: 100000).")
     @Nullable
     Long accounts;
 
@@ -34,6 +34,13 @@ final class SandboxOptions {
     @Option(names = "--banks", paramLabel = "N", description = "Default: 30.")
     @Nullable
     Integer banks;
+
+    @Option(
+            names = "--shares",
+            paramLabel = "rank|national",
+            description =
+                    "The banks' sizes, as for bench. With national a new cluster shares its accounts by size, and with rank (the default) evenly.")
+    BankShares shares = BankShares.RANK;
 
     @Option(names = "--cores", paramLabel = "N", description = "The committee's size, 3f+1 (default: 7).")
     @Nullable
@@ -67,15 +74,20 @@ final class SandboxOptions {
     @Nullable
     Boolean drill;
 
+    int banks() {
+        return requireNonNullElse(banks, Size.USUAL_BANKS);
+    }
+
     Size size(int defaultGateways) {
-        int bankCount = requireNonNullElse(banks, Size.USUAL_BANKS);
+        int bankCount = banks();
         return new Size(
                 bankCount,
                 requireNonNullElse(cores, Size.USUAL_CORES),
                 requireNonNullElse(standbys, 7),
                 requireNonNullElse(watchers, 40),
                 requireNonNullElse(gateways, Math.min(defaultGateways, bankCount)),
-                requireNonNullElse(spareGateways, false));
+                requireNonNullElse(spareGateways, false),
+                shares);
     }
 
     int basePort() {
@@ -92,7 +104,7 @@ final class SandboxOptions {
         requireOneSource();
         return accountsFile != null
                 ? Opening.read(accountsFile, spellings)
-                : Opening.numbered(requireNonNullElse(accounts, DEFAULT_ACCOUNTS), spellings);
+                : Opening.numbered(requireNonNullElse(accounts, DEFAULT_ACCOUNTS), shares, spellings);
     }
 
     /// Refuses an option that the existing cluster does not match, where ignoring it would mislead.

@@ -3,21 +3,20 @@ package meridian.cli.layout;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
+import meridian.protocol.roster.Roster;
 
 /// How many banks and processes a sandbox has.
 ///
 /// @param spares each gateway process has a twin, which gives its banks a second gateway
-public record Size(int banks, int cores, int standbys, int watchers, int gateways, boolean spares) {
+public record Size(int banks, int cores, int standbys, int watchers, int gateways, boolean spares, BankShares shares) {
     public static final int USUAL_BANKS = 30;
     public static final int USUAL_CORES = 7;
 
     /// So that a cluster fits in a thousand ports.
     private static final int MAX_PROCESSES = 333;
 
-    private static final int MAX_BANKS = 999;
-
     public Size {
-        require(banks >= 1 && banks <= MAX_BANKS, "there are 1 to " + MAX_BANKS + " banks");
+        require(banks >= 1 && banks <= Roster.MAX_BANKS, "there are 1 to " + Roster.MAX_BANKS + " banks");
         require(cores >= 4 && cores % 3 == 1, "a committee has 3f+1 members: 4, 7, 10 and so on");
         require(standbys >= 0 && watchers >= 0, "the number of standbys or watchers cannot be negative");
         require((long) cores + standbys <= banks, "each core node and standby needs a bank of its own, of " + banks);
@@ -28,7 +27,7 @@ public record Size(int banks, int cores, int standbys, int watchers, int gateway
 
     /// From `B01`, with enough digits that they sort by number.
     List<String> bankNames() {
-        String pattern = banks < 100 ? "B%02d" : "B%03d";
+        String pattern = "B%0" + Math.max(2, Integer.toString(banks).length()) + "d";
         return IntStream.rangeClosed(1, banks).mapToObj(pattern::formatted).toList();
     }
 

@@ -61,7 +61,10 @@ public final class StartHostCommand implements Subcommand {
                     .anyMatch(gateway -> gateway.host().equals(host))) paths.add(Cluster.BANKS + "/" + bank.bank());
         }
         SecretFiles.createFolder(target);
-        for (String path : paths) DurableFiles.copy(layout.dir().resolve(path), target.resolve(path));
+        var _ = AtOnce.map(paths, path -> {
+            DurableFiles.copy(layout.dir().resolve(path), target.resolve(path));
+            return path;
+        });
         new Cluster(target.toRealPath(), layout.file().onHost(host)).save();
         DurableFiles.sync(target);
     }

@@ -18,6 +18,10 @@ final class Groups implements AutoCloseable {
 
     private record Group(SocketThread thread, NetworkThreads lanes) {}
 
+    /// For benchmarks: the nodes then see what they would if every bank ran its own process. It is off otherwise,
+    /// since it costs them a packet for each bank. See `journal/benchmark.md`.
+    private final boolean hasOwnConnections = Boolean.getBoolean("meridian.ownConnections");
+
     private final NetworkThreads threads = new NetworkThreads();
     private final List<Group> groups = new ArrayList<>();
 
@@ -27,7 +31,8 @@ final class Groups implements AutoCloseable {
                 .filter(each -> each.thread.loopCount() < GATEWAYS_PER_GROUP)
                 .findFirst()
                 .orElseGet(this::addGroup);
-        return new Place(group.thread.newLoop(name, onFailure), group.lanes);
+        NetworkThreads lanes = hasOwnConnections ? threads.withUrgentLanesOn(group.thread) : group.lanes;
+        return new Place(group.thread.newLoop(name, onFailure), lanes);
     }
 
     private Group addGroup() {

@@ -48,10 +48,17 @@ public final class OpeningBalances {
 
     /// Spreads the accounts evenly over the banks, numbered from 1. The first banks get any remainder.
     public static OpeningBalances generated(int banks, long accounts, long balance) {
+        var counts = new int[banks];
+        Arrays.setAll(counts, bank -> Math.toIntExact(accounts / banks + (bank < accounts % banks ? 1 : 0)));
+        return generated(counts, balance);
+    }
+
+    /// So many accounts in each bank, numbered from 1.
+    public static OpeningBalances generated(int[] counts, long balance) {
         var out = new Writer().text(FORMAT);
-        for (int bank = 0; bank < banks; bank++) {
-            int count = Math.toIntExact(accounts / banks + (bank < accounts % banks ? 1 : 0));
-            if (count > 0) out.i64(AccountId.key(bank, 1)).u32(count).u64(balance);
+        for (int bank = 0; bank < counts.length; bank++) {
+            if (counts[bank] > 0)
+                out.i64(AccountId.key(bank, 1)).u32(counts[bank]).u64(balance);
         }
         return new OpeningBalances(out.toBytes());
     }
