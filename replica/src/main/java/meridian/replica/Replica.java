@@ -20,6 +20,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Role;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
@@ -36,6 +37,7 @@ import meridian.replica.membership.Membership;
 import meridian.replica.membership.VotingKeys;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
+import meridian.replica.post.PostOffice;
 import meridian.replica.restart.Abstention;
 import meridian.replica.seat.Execution;
 import meridian.replica.seat.Ordering;
@@ -77,7 +79,16 @@ public final class Replica implements Part {
         }
         parts.addAll(List.of(
                 accountability, follower, catchup, membership, new Reads(platform, follower, catchup::isCurrent)));
+        parts.add(new PostOffice(platform.loop("execution")::nanoTime, platform.network(), () -> postDutyOf(name)));
         follower.listen(new ToMembershipAndAudit());
+    }
+
+    /// Letters between banks are the first thing that a node gives up.
+    private PostOffice.Duty postDutyOf(String name) {
+        if (!catchup.isCurrent() || ordering.isStrained()) return PostOffice.Duty.NONE;
+        Role role = follower.status().roster().roleOf(name);
+        if (role == Role.STANDBY) return PostOffice.Duty.STANDBY;
+        return role == Role.CORE ? PostOffice.Duty.MEMBER : PostOffice.Duty.NONE;
     }
 
     @Override

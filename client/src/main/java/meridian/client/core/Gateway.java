@@ -34,6 +34,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
+import meridian.protocol.message.PostMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
@@ -67,6 +68,7 @@ public final class Gateway implements Receiver {
     private final Loop loop;
     private final Engine engine;
     private final Inbox inbox;
+    private final PostAccess post;
     private final GatewayListener listener;
     private final boolean hasOwnFloor;
     private final boolean hasCaller;
@@ -80,6 +82,7 @@ public final class Gateway implements Receiver {
         loop = environment.loop();
         engine = new Engine(environment, signer, listener);
         inbox = engine.inbox;
+        post = new PostAccess(environment, engine, signer);
         hasOwnFloor = false;
         hasCaller = true;
     }
@@ -90,6 +93,7 @@ public final class Gateway implements Receiver {
         loop = same.loop;
         engine = same.engine;
         inbox = same.inbox;
+        post = same.post;
         this.hasOwnFloor = hasOwnFloor;
         this.hasCaller = hasCaller;
     }
@@ -114,6 +118,11 @@ public final class Gateway implements Receiver {
     public void stop() {
         inbox.close();
         engine.stop();
+    }
+
+    /// For messages between banks.
+    public PostAccess post() {
+        return post;
     }
 
     public Genesis genesis() {
@@ -381,6 +390,7 @@ public final class Gateway implements Receiver {
                 deadline -> engine.rosters.await(inForce, deadline).thenCompose(roster -> {
                     if (!inForce.test(roster)) throw new IllegalArgumentException("the key is not in force");
                     engine.tenure.useKey(signer);
+                    post.use(signer);
                     listener.paymentKeyChanged(signer);
                     return engine.reads.onceOpen(deadline, () -> completedFuture(engine.status()));
                 }));
@@ -390,6 +400,7 @@ public final class Gateway implements Receiver {
     public void receive(Peer from, Message message) {
         if (!(from instanceof Peer.Node node) || !engine.forks.witness().admit(from, message)) return;
         if (message instanceof ClientMessage forClient) engine.mail.offer(node, forClient);
+        else if (message instanceof PostMessage letter) post.receive(node, letter);
     }
 
     @Override

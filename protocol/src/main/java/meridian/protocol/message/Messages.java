@@ -27,6 +27,7 @@ public final class Messages {
             case MembershipMessage m -> MembershipMessage.VARIANTS.write(out.u8(4), m);
             case EvidenceMessage m -> EvidenceMessage.VARIANTS.write(out.u8(5), m);
             case MonitorMessage m -> MonitorMessage.VARIANTS.write(out.u8(6), m);
+            case PostMessage m -> PostMessage.VARIANTS.write(out.u8(7), m);
         }
     }
 
@@ -44,6 +45,7 @@ public final class Messages {
             case 4 -> MembershipMessage.VARIANTS.read(in);
             case 5 -> EvidenceMessage.VARIANTS.read(in);
             case 6 -> MonitorMessage.VARIANTS.read(in);
+            case 7 -> PostMessage.VARIANTS.read(in);
             default -> throw new MalformedException("unknown family of message");
         };
     }

@@ -31,6 +31,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.roster.Roster;
@@ -71,6 +72,11 @@ public final class SimGateway extends Host {
     /// The running program, for what this class does not offer. Its answers are not checked.
     public Gateway core() {
         return requireNonNull(core, "the gateway has never been started");
+    }
+
+    /// A further loop of the running process.
+    public Loop loop(String name) {
+        return process().loop(name);
     }
 
     /// Whether it takes writes and sees certificates.

@@ -9,6 +9,7 @@ import meridian.client.Answers;
 import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.Lookup;
+import meridian.client.Reservation;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.core.write.Rival;
@@ -59,10 +60,12 @@ sealed interface Errand extends Writable {
                     in -> new Used(
                             in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Submission.MAX_OPERATIONS)))))
             .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)))
+            .with(10, SubmitUnless.class, in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)))
             .with(
-                    10,
-                    SubmitUnless.class,
-                    in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)));
+                    11,
+                    Reserve.class,
+                    in -> new Reserve(in.u64(), in.list(Reservation.MAX_AT_ONCE, Reservation::read), in.u64()))
+            .with(12, Reserved.class, in -> new Reserved(in.u64(), in.list(Reservation.MAX_AT_ONCE, Reader::u64)));
 
     /// The asker's, which the answer repeats.
     long number();
@@ -223,6 +226,21 @@ sealed interface Errand extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(number).put(certificate);
+        }
+    }
+
+    /// A spare's wish to accept payments of other banks. It is sent only after the switch to version 3 of the rules.
+    record Reserve(long number, List<Reservation> wanted, long readMs) implements Errand {
+        @Override
+        public void write(Writer out) {
+            out.u64(number).list(wanted).u64(readMs);
+        }
+    }
+
+    record Reserved(long number, List<Long> payByMs) implements Errand {
+        @Override
+        public void write(Writer out) {
+            out.u64(number).list(payByMs, Writer::u64);
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import meridian.client.Answer;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
+import meridian.client.Reservation;
 import meridian.client.Status;
 import meridian.client.core.trust.EarlyCertificates;
 import meridian.client.core.trust.Floor;
@@ -108,6 +109,13 @@ final class Forwards {
                 .thenApply(reply -> reply instanceof Errand.Used used ? used.positions() : null);
     }
 
+    /// Likewise.
+    CompletableFuture<@Nullable List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
+        if (forms.get() != WriterForms.NEW) return CompletableFuture.<@Nullable List<Long>>completedFuture(null);
+        return ask(deadlineNanos, number -> new Errand.Reserve(number, wanted, readMs))
+                .thenApply(reply -> reply instanceof Errand.Reserved reserved ? reserved.payByMs() : null);
+    }
+
     private CompletableFuture<@Nullable Errand> ask(long deadlineNanos, LongFunction<Errand> question) {
         var wanted = new Wanted(deadlineNanos, new CompletableFuture<>());
         if (lookups.size() >= MAX_LOOKUPS || (line != null && !line.hasRoom())) {
@@ -132,10 +140,16 @@ final class Forwards {
                     replied(found);
                 }
                 case Errand.Used used -> replied(used);
+                case Errand.Reserved reserved -> replied(reserved);
                 case Errand.AskShown question when question.equals(Errand.TAKE_OVER) -> askedToTakeOver.run();
                 case Errand.AskShown question -> current.send(Errand.encode(question.answer()));
                 case Errand.Late late -> early.adopt(late.certificate());
-                case Errand.Submit _, Errand.SubmitUnless _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
+                case Errand.Submit _,
+                        Errand.SubmitUnless _,
+                        Errand.Find _,
+                        Errand.FindUsed _,
+                        Errand.Reserve _,
+                        Errand.WereShown _ -> {}
             }
         }
         sendMore();

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
+import meridian.client.Reservation;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Backoff;
 import meridian.client.core.trust.Certificates;
@@ -127,6 +128,12 @@ public final class Spare {
     public CompletableFuture<@Nullable BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
         startWatching();
         return forwards.usedAmong(ids, minHeight, deadlineNanos);
+    }
+
+    /// Likewise.
+    public CompletableFuture<@Nullable List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
+        startWatching();
+        return forwards.reserve(wanted, readMs, deadlineNanos);
     }
 
     /// The tenure's state has changed, or more of the chain is known.

@@ -2,6 +2,7 @@ package meridian.client.core.read;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import meridian.client.Feed;
 import meridian.client.RestartedException;
@@ -20,15 +21,20 @@ public record FeedPosition(long height, int index, int restarts) {
     /// Checks before the read, since a floor of the abandoned branch would make that wait, and again after it. A page
     /// names the restarts that were known before it, so one that raced with a restart is not taken for a later one.
     public CompletableFuture<Feed> read(Certificates certificates, Supplier<CompletableFuture<Feed>> reading) {
+        return read(
+                certificates,
+                reading,
+                (page, known) -> new Feed(page.entries(), page.throughHeight(), page.asOf(), known));
+    }
+
+    /// The same for a page of any form, which `naming` joins with the number of restarts.
+    public <P, R> CompletableFuture<R> read(
+            Certificates certificates, Supplier<CompletableFuture<P>> reading, BiFunction<P, Integer, R> naming) {
         return CompletableFuture.completedFuture(certificates.epochs()).thenCompose(before -> {
             requireOn(before);
             return reading.get().thenApply(page -> {
                 requireOn(certificates.epochs());
-                return new Feed(
-                        page.entries(),
-                        page.throughHeight(),
-                        page.asOf(),
-                        before.restarts().size());
+                return naming.apply(page, before.restarts().size());
             });
         });
     }

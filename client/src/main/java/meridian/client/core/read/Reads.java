@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,8 @@ import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
+import meridian.client.ProvenPage;
+import meridian.client.Reservation;
 import meridian.client.UnavailableException;
 import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Spare;
@@ -23,6 +26,7 @@ import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.Queries;
+import meridian.client.core.write.Acceptances;
 import meridian.client.core.write.Tenure;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.Finding;
@@ -30,9 +34,7 @@ import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
-import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedPage;
-import meridian.protocol.proof.FeedSection;
 import org.jspecify.annotations.Nullable;
 
 /// Proven reads that never go backwards. Each holds at or above the [Floor] that it began with, which comes here as
@@ -59,6 +61,7 @@ public final class Reads implements Guests.Lookups {
     private final Queries queries;
     private final Tenure tenure;
     private final Spare spare;
+    private final Acceptances acceptances;
     private final List<Runnable> paused = new ArrayList<>();
     private @Nullable AskedHead lastAsked;
 
@@ -76,6 +79,7 @@ public final class Reads implements Guests.Lookups {
         this.certificates = certificates;
         this.queries = queries;
         this.tenure = tenure;
+        acceptances = new Acceptances(loop, tenure);
     }
 
     public <T> CompletableFuture<T> whileLive(Supplier<CompletableFuture<T>> read) {
@@ -123,6 +127,7 @@ public final class Reads implements Guests.Lookups {
             if (!(finding instanceof Finding.Head(var proof)) || proof.bank() != bank) return null;
             if (anchor.commit().height() < floor || !proof.isIn(anchor.commit())) return null;
             tenure.chain().saw(proof.state(), anchor);
+            acceptances.saw(proof.state().head(), anchor.commit().timeMillis());
             return new Head(proof, anchor);
         });
     }
@@ -185,6 +190,11 @@ public final class Reads implements Guests.Lookups {
     }
 
     private CompletableFuture<Feed> page(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
+        return provenPage(fromHeight, minHeight, deadlineNanos)
+                .thenApply(page -> new Feed(page.entries(fromIndex), page.throughHeight(), certificates.height()));
+    }
+
+    public CompletableFuture<ProvenPage> provenPage(long fromHeight, long minHeight, long deadlineNanos) {
         long leastState = floor.leastState(Math.max(minHeight, fromHeight - 1));
         var question = new Question.Feed(fromHeight, leastState);
         return queries.ask(question, Nodes.Route.FOLLOWERS, deadlineNanos, (finding, anchor) -> {
@@ -193,11 +203,30 @@ public final class Reads implements Guests.Lookups {
             long least = page.end() instanceof FeedPage.InState ? leastState : fromHeight;
             long through = anchor.commit().height();
             if (through < least || !page.isCompleteFrom(fromHeight, anchor.commit())) return null;
-            var entries = new ArrayList<FeedEntry>();
-            for (FeedSection section : page.sections()) entries.addAll(section.entries());
-            entries.removeIf(e -> e.height() < fromHeight || (e.height() == fromHeight && e.index() < fromIndex));
-            return new Feed(entries, through, certificates.height());
+            return new ProvenPage(fromHeight, page, anchor);
         });
+    }
+
+    public CompletableFuture<Anchor> anchorAt(long height, long deadlineNanos) {
+        return queries.ask(
+                new Question.ResultAt(height),
+                Nodes.Route.ARCHIVES,
+                deadlineNanos,
+                (_, anchor) -> anchor.commit().height() == height ? anchor : null);
+    }
+
+    /// See [Acceptances#reserve].
+    public CompletableFuture<List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
+        if (!tenure.seeksWriter()) return completedFuture(reserveHere(wanted, readMs));
+        return spare.reserve(wanted, readMs, deadlineNanos)
+                .thenApply(times -> times != null && times.size() == wanted.size()
+                        ? times
+                        : Collections.nCopies(wanted.size(), Reservation.NOT_YET));
+    }
+
+    @Override
+    public List<Long> reserveHere(List<Reservation> wanted, long readMs) {
+        return acceptances.reserve(wanted, readMs);
     }
 
     /// The positions of the ids that the writer knows, once that covers every batch up to the bank's head.

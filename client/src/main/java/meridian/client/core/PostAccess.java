@@ -1,0 +1,95 @@
+package meridian.client.core;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import meridian.client.ProvenPage;
+import meridian.client.Reservation;
+import meridian.client.core.port.Environment;
+import meridian.client.core.read.FeedPosition;
+import meridian.client.core.read.Read;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.port.Receiver;
+import meridian.protocol.proof.Anchor;
+
+/// What messages between banks need of a [Gateway], beyond what any caller may ask. They run on a loop of their own, so
+/// no transfer waits for them. Every method may be called from any thread.
+public final class PostAccess {
+    /// A page, and how many restart ceremonies the ledger had had before it.
+    public record Page(ProvenPage proven, int restarts) {}
+
+    private final Environment environment;
+    private final Engine engine;
+    private volatile Signer signer;
+    private volatile Receiver receiver = (_, _) -> {};
+
+    PostAccess(Environment environment, Engine engine, Signer signer) {
+        this.environment = environment;
+        this.engine = engine;
+        this.signer = signer;
+    }
+
+    /// Gives it what relays send from now on, in place of any earlier one.
+    public void deliverTo(Receiver next) {
+        receiver = next;
+    }
+
+    /// Sends nothing before the switch of the rules, when a node may be of a release that would hang up.
+    public void send(Peer.Node relay, PostMessage message) {
+        if (engine.agents.hasNewForms()) environment.network().send(relay, message);
+    }
+
+    /// Holds the payment key that is in use.
+    public Signer signer() {
+        return signer;
+    }
+
+    public SigningDomain domain() {
+        return environment.genesis().domain(environment.scheme());
+    }
+
+    /// Like [Gateway#feed], but it needs no quorum and raises no floor.
+    public CompletableFuture<Page> feed(long fromHeight, int restarts, Duration timeout) {
+        var position = new FeedPosition(fromHeight, 0, restarts);
+        return call(
+                timeout,
+                deadline -> position.read(
+                        engine.certificates, () -> engine.reads.provenPage(fromHeight, 0, deadline), Page::new));
+    }
+
+    /// What vouches for the block at a certified height.
+    public CompletableFuture<Anchor> anchorAt(long height, Duration timeout) {
+        return call(timeout, deadline -> engine.reads.anchorAt(height, deadline));
+    }
+
+    /// Asks the bank's writer. It gives for each the ledger time by which that payer may pay, or [Reservation#NOT_YET].
+    ///
+    /// @param readMs the caller has found none of them credited in any block from before this time
+    public CompletableFuture<List<Long>> reserve(List<Reservation> wanted, long readMs, Duration timeout) {
+        return call(timeout, deadline -> engine.reads.reserve(wanted, readMs, deadline));
+    }
+
+    void use(Signer next) {
+        signer = next;
+    }
+
+    void receive(Peer.Node relay, PostMessage message) {
+        receiver.receive(relay, message);
+    }
+
+    private <T> CompletableFuture<T> call(Duration timeout, LongFunction<CompletableFuture<T>> body) {
+        long deadlineNanos = environment.loop().nanoTime() + timeout.toNanos();
+        var read = new Read<T>(
+                false,
+                false,
+                deadlineNanos,
+                at -> engine.reads.whileLive(() -> body.apply(at)),
+                new CompletableFuture<>());
+        engine.inbox.offer(read);
+        return read.future();
+    }
+}

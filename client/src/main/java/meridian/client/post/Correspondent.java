@@ -1,0 +1,108 @@
+package meridian.client.post;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/// Another bank: the lines to its gateways, and the letters that each of them is to get.
+final class Correspondent {
+    static final int MAX_STANDING_BYTES = 32 << 20;
+
+    private static final int MAX_LINES = 8;
+
+    /// A letter that stands for this long may be waiting for a gateway that is not known yet.
+    private static final long CALL_NANOS = 200_000_000;
+
+    /// Through each relay. One may cost a signature's check and a key exchange.
+    private static final int STRANGERS_PER_SECOND = 16;
+
+    private final int bank;
+    private final Loop loop;
+    private final Relays relays;
+    private final Map<Long, Line> lines = new LinkedHashMap<>();
+    private final SequencedSet<Letter> standing = new LinkedHashSet<>();
+    private final Map<Peer.Node, TokenBucket> strangers = new HashMap<>();
+    private int standingBytes;
+    private int turn;
+    private long nextCallNanos;
+
+    /// @param turn spreads the pairs of banks over the relays
+    Correspondent(int bank, Loop loop, Relays relays, int turn) {
+        this.bank = bank;
+        this.loop = loop;
+        this.relays = relays;
+        this.turn = turn;
+        nextCallNanos = loop.nanoTime();
+    }
+
+    boolean add(Letter letter) {
+        if (standingBytes >= MAX_STANDING_BYTES) return false;
+        standing.add(letter);
+        standingBytes += letter.weight();
+        for (Line line : lines.values()) line.send(letter);
+        return true;
+    }
+
+    boolean withdraw(Letter letter) {
+        if (!standing.remove(letter)) return false;
+        letter.isWithdrawn = true;
+        standingBytes -= letter.weight();
+        return true;
+    }
+
+    void tell(byte[] letter) {
+        for (Line line : lines.values()) line.reply(letter);
+    }
+
+    @Nullable
+    Line line(long box) {
+        return lines.get(box);
+    }
+
+    boolean admitsStranger(Peer.Node carrier) {
+        long now = loop.nanoTime();
+        return strangers
+                .computeIfAbsent(carrier, _ -> new TokenBucket(STRANGERS_PER_SECOND, Duration.ofSeconds(1), now))
+                .tryTake(1, now);
+    }
+
+    void open(Line line) {
+        if (lines.size() >= MAX_LINES)
+            lines.remove(Collections.max(lines.values(), Comparator.comparingLong(Line::silenceNanos))
+                    .card()
+                    .box());
+        lines.put(line.card().box(), line);
+        standing.forEach(line::send);
+    }
+
+    void closeLines() {
+        lines.clear();
+    }
+
+    void tick(Roster roster) {
+        lines.values().removeIf(line -> line.hasEnded() || !line.card().isInForce(roster));
+        lines.values().forEach(Line::tick);
+    }
+
+    /// Asks every gateway of the bank for its card, if a letter may be waiting for one.
+    void callIfNeeded(Card own) {
+        long now = loop.nanoTime();
+        if (standing.isEmpty() || now - nextCallNanos < 0) return;
+        if (!lines.isEmpty() && now - standing.getFirst().madeNanos < CALL_NANOS) return;
+        Peer.Node relay = relays.pick(turn++);
+        if (relay == null) return;
+        nextCallNanos = now + CALL_NANOS;
+        relays.send(relay, bank, PostMessage.Carry.EVERY_BOX, new Parcel.Greeting(own, true));
+    }
+}

@@ -1,0 +1,135 @@
+package meridian.client.post;
+
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.spec.NamedParameterSpec;
+import java.security.spec.XECPrivateKeySpec;
+import java.security.spec.XECPublicKeySpec;
+import java.util.random.RandomGenerator;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.KDF;
+import javax.crypto.KeyAgreement;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.HKDFParameterSpec;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/// The secret behind a gateway's [Card], which is never stored. It numbers the frames of all its lines in one count, so
+/// a
+/// line that is opened again with the same card repeats no nonce.
+final class OwnKey {
+    static final int BYTES = 32;
+
+    private static final BigInteger BASE_POINT = BigInteger.valueOf(9);
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BITS = 128;
+
+    private final byte[] secret = new byte[BYTES];
+    private final Hash ledger;
+    private final Card card;
+    private long frames;
+
+    OwnKey(int bank, SigningDomain domain, Signer signer, RandomGenerator random) {
+        random.nextBytes(secret);
+        ledger = domain.ledger();
+        try {
+            var claim = new Card.Claim(bank, new Bytes(times(BASE_POINT)));
+            card = new Card(claim, signer.key(), domain.sign(signer, claim));
+        } catch (GeneralSecurityException e) {
+            throw missing(e);
+        }
+    }
+
+    Card card() {
+        return card;
+    }
+
+    /// Null if the other key is one of the few that would give a known secret.
+    @Nullable
+    Keys with(Card other) {
+        byte[] little = other.claim().lineKey().array();
+        var big = new byte[BYTES];
+        for (int i = 0; i < BYTES; i++) big[i] = little[BYTES - 1 - i];
+        try {
+            byte[] shared = times(new BigInteger(1, big).clearBit(8 * BYTES - 1));
+            return new Keys(derive(shared, card, other), derive(shared, other, card));
+        } catch (InvalidKeyException _) {
+            return null;
+        } catch (GeneralSecurityException e) {
+            throw missing(e);
+        }
+    }
+
+    private byte[] times(BigInteger point) throws GeneralSecurityException {
+        KeyFactory factory = KeyFactory.getInstance("X25519");
+        KeyAgreement agreement = KeyAgreement.getInstance("X25519");
+        agreement.init(factory.generatePrivate(new XECPrivateKeySpec(NamedParameterSpec.X25519, secret)));
+        agreement.doPhase(factory.generatePublic(new XECPublicKeySpec(NamedParameterSpec.X25519, point)), true);
+        return agreement.generateSecret();
+    }
+
+    private SecretKey derive(byte[] shared, Card from, Card to) throws GeneralSecurityException {
+        byte[] context = new Writer()
+                .text("post-line/1")
+                .put(ledger)
+                .put(from.claim())
+                .put(to.claim())
+                .toBytes();
+        return KDF.getInstance("HKDF-SHA256")
+                .deriveKey("AES", HKDFParameterSpec.ofExtract().addIKM(shared).thenExpand(context, BYTES));
+    }
+
+    private static GCMParameterSpec nonce(long number) {
+        return new GCMParameterSpec(
+                TAG_BITS, ByteBuffer.allocate(NONCE_BYTES).putLong(number).array());
+    }
+
+    private static IllegalStateException missing(GeneralSecurityException cause) {
+        return new IllegalStateException("the JDK has X25519, HKDF and AES-GCM", cause);
+    }
+
+    /// One for each direction of a line.
+    final class Keys {
+        private final Cipher sealing = Cipher.getInstance("AES/GCM/NoPadding");
+        private final Cipher opening = Cipher.getInstance("AES/GCM/NoPadding");
+        private final SecretKey outward;
+        private final SecretKey inward;
+
+        private Keys(SecretKey outward, SecretKey inward) throws GeneralSecurityException {
+            this.outward = outward;
+            this.inward = inward;
+        }
+
+        Parcel.Frame seal(byte[] plain) {
+            long number = ++frames;
+            try {
+                sealing.init(Cipher.ENCRYPT_MODE, outward, nonce(number));
+                return new Parcel.Frame(number, new Bytes(sealing.doFinal(plain)));
+            } catch (GeneralSecurityException e) {
+                throw missing(e);
+            }
+        }
+
+        /// Null unless the other end sealed it.
+        byte @Nullable [] open(Parcel.Frame frame) {
+            if (frame.sealed().size() < TAG_BITS / Byte.SIZE) return null;
+            try {
+                opening.init(Cipher.DECRYPT_MODE, inward, nonce(frame.number()));
+                return opening.doFinal(frame.sealed().array());
+            } catch (AEADBadTagException _) {
+                return null;
+            } catch (GeneralSecurityException e) {
+                throw missing(e);
+            }
+        }
+    }
+}

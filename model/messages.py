@@ -1,0 +1,166 @@
+#!/usr/bin/env python3
+"""Every run of "ask, then pay", as docs/payments.md states it, for one payment that two banks offer to a third.
+
+It models the rules, not the code. The relay may lose, delay and repeat any letter, so a letter that was sent once can
+arrive at any later time, at any gateway. A payer's gateways keep nothing, so they are not told apart: any of them may
+act on any verdict, or give up, at any time. The payee's system may give each of its gateways another verdict. An
+outage is time that passes while nothing else happens. Exits with 0 if the rules hold, and each weakening breaks them.
+"""
+import sys
+from collections import deque
+from collections.abc import Iterator
+from typing import NamedTuple, TypeVar
+
+DEADLINE, LEASE, END = 2, 1, 3  # in ticks of the ledger's clock
+PAYERS = GATEWAYS = (0, 1)
+LOSSES = 2
+NEVER = -1
+
+WEAKENINGS = {
+    "sealed": "a relay can make up a verdict",
+    "deadline": "a transfer carries no deadline",
+    "clock": "the payee ends an offer by its own clock",
+    "own-verdict": "the payee takes its own rejection for the outcome",
+    "hearsay": "the payer takes a rejection or silence for the outcome",
+    "credits": "the payee does not look among its credits",
+    "writer": "each of the payee's gateways keeps its own acceptances",
+    "stale": "an acceptance is forgotten once it expires, whatever the feed has shown",
+    "lease": "an acceptance outlives its writer's lease",
+    "wait": "a new writer accepts at once",
+}
+
+T = TypeVar("T")
+
+
+class Gateway(NamedTuple):
+    """One of the payee's. All of this is lost with it."""
+    read: int = 0  # Its feed has every block from before this time.
+    opened: int = NEVER  # when it became the writer
+    proven: int = NEVER  # the last time at which it is proven to have been the writer
+    promised: tuple[int, int] | None = None  # a payer, and by when that may pay
+
+
+class State(NamedTuple):
+    now: int = 0
+    used: tuple[tuple[bool, int] | None, ...] = (None, None)  # each payer's id: whether it paid, and when
+    accepted: tuple[int, ...] = (NEVER, NEVER)  # for each payer, the latest time by which any verdict lets it pay
+    gateways: tuple[Gateway, ...] = (Gateway(opened=-LEASE - 1, proven=0), Gateway())
+    writer: int | None = 0
+    losses: int = 0
+    told_rejected: frozenset[int] = frozenset()  # the payers of whose offer either bank's system has heard RJCT
+
+
+def put(values: tuple[T, ...], at: int, value: T) -> tuple[T, ...]:
+    return (*values[:at], value, *values[at + 1:])
+
+
+def paid_before(state: State, time: int) -> list[int]:
+    return [payer for payer, use in enumerate(state.used) if use is not None and use[0] and use[1] < time]
+
+
+def rejected(state: State, payer: int) -> State:
+    return state._replace(told_rejected=state.told_rejected | {payer})
+
+
+def payer_steps(state: State, payer: int, without: str) -> Iterator[State]:
+    """An operation takes effect when it is ordered, however long ago a gateway sent it. An id takes only one."""
+    use = state.used[payer]
+    if (use is not None and not use[0]) or without == "hearsay":
+        yield rejected(state, payer)
+    if use is not None:
+        return
+    yield state._replace(used=put(state.used, payer, (False, NEVER)))
+    pay_by = DEADLINE if without == "sealed" else state.accepted[payer]
+    if state.now <= pay_by or (pay_by != NEVER and without == "deadline"):
+        yield state._replace(used=put(state.used, payer, (True, state.now)))
+
+
+def acceptances(state: State, at: int, payer: int, without: str) -> Iterator[State]:
+    """The gateway asks any that takes itself for the writer, which may have been deposed."""
+    read = state.gateways[at].read
+    if paid_before(state, read) and without != "credits":
+        return
+    for asked, writer in enumerate(state.gateways):
+        if writer.proven == NEVER or (read <= writer.opened + LEASE and without != "wait"):
+            continue
+        keeper = at if without == "writer" else asked
+        other, until = state.gateways[keeper].promised or (payer, NEVER)
+        if other != payer and until >= (state.now if without == "stale" else read):
+            continue
+        pay_by = DEADLINE if without == "lease" else min(DEADLINE, writer.proven + LEASE)
+        kept = state.gateways[keeper]._replace(promised=(payer, max(until, pay_by)))
+        yield state._replace(gateways=put(state.gateways, keeper, kept),
+                             accepted=put(state.accepted, payer, max(pay_by, state.accepted[payer])))
+
+
+def payee_steps(state: State, at: int, without: str) -> Iterator[State]:
+    gateway = state.gateways[at]
+
+    def becomes(changed: Gateway) -> State:
+        return state._replace(gateways=put(state.gateways, at, changed))
+
+    if gateway.read < state.now:
+        yield becomes(gateway._replace(read=gateway.read + 1))
+    if state.writer == at:
+        yield becomes(gateway._replace(proven=state.now))
+    if state.losses < LOSSES:
+        yield becomes(Gateway())._replace(losses=state.losses + 1, writer=None if state.writer == at else state.writer)
+    if state.writer is None or (state.writer != at and state.losses < LOSSES):
+        opened = becomes(Gateway(gateway.read, state.now, state.now))
+        yield opened._replace(writer=at, losses=state.losses + (state.writer is not None))
+    for payer in PAYERS:
+        yield from acceptances(state, at, payer, without)
+        has_lapsed = (state.now if without == "clock" else gateway.read) > DEADLINE
+        if (has_lapsed or without == "own-verdict") and payer not in paid_before(state, gateway.read):
+            yield rejected(state, payer)
+
+
+def steps(state: State, without: str) -> Iterator[State]:
+    if state.now < END:
+        yield state._replace(now=state.now + 1)
+    for payer in PAYERS:
+        yield from payer_steps(state, payer, without)
+    for at in GATEWAYS:
+        yield from payee_steps(state, at, without)
+
+
+def flaw(state: State) -> str | None:
+    """ACSC is said only of a certified transfer, so the banks disagree exactly if one hears RJCT of a payment."""
+    paid = paid_before(state, END + 1)
+    if len(paid) > 1:
+        return "the payee is credited twice"
+    if state.told_rejected.intersection(paid):
+        return "the banks disagree"
+    if any(state.accepted[payer] == NEVER for payer in paid):
+        return "it is paid unaccepted"
+    return None
+
+
+def search(without: str) -> tuple[bool, str]:
+    seen = {State()}
+    queue = deque(seen)
+    while queue:
+        for state in steps(queue.popleft(), without):
+            if state in seen:
+                continue
+            if found := flaw(state):
+                return False, f"{found}, after {len(seen)} states"
+            seen.add(state)
+            queue.append(state)
+    if not any(state.gateways[1].promised and paid_before(state, END) for state in seen):
+        return False, "no successor ever accepts"
+    return True, f"holds in all {len(seen)} states"
+
+
+def main() -> int:
+    is_sound, said = search("")
+    print("messages:", said, flush=True)
+    for name, meaning in WEAKENINGS.items():
+        holds, said = search(name)
+        print(f"messages, if {meaning}: {said}", flush=True)
+        is_sound &= not holds
+    return 0 if is_sound else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,142 @@
+package meridian.replica.post;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.message.Message;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.message.PostMessage.Carry;
+import meridian.protocol.port.Network;
+import meridian.replica.port.Part;
+
+/// Relays parcels between the gateways of two banks. It runs on the threads of the bulk lane, touches no loop, and
+/// holds
+/// no parcel. What it drops, the sender takes to another relay.
+public final class PostOffice implements Part {
+    private static final Duration BURST = Duration.ofMillis(250);
+    private static final int LEAST_BYTES = 1 << 10;
+
+    /// So many senders, or pairs of banks, can use up the whole rate.
+    private static final int SENDERS_TO_FILL = 4;
+    private static final int PAIRS_TO_FILL = 8;
+
+    /// As many as the transport admits of a bank.
+    private static final int MAX_BOXES = 8;
+
+    /// Four times the period at which a gateway says that it listens.
+    private static final long PRESENT_NANOS = 2_000_000_000L;
+
+    /// A node that has just taken a seat has better things to do.
+    private static final long SETTLING_NANOS = 3_000_000_000L;
+
+    /// What a node can spare for letters.
+    public enum Duty {
+        /// A watcher, or a node that is behind or strained.
+        NONE(0),
+        /// Gateways turn to members only while no standby answers.
+        MEMBER(32 << 20),
+        STANDBY(128 << 20);
+
+        private final long bytesPerSecond;
+
+        Duty(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+    }
+
+    private record Box(long number, long heardNanos) {}
+
+    private record Pair(int from, int to) {}
+
+    private final LongSupplier clock;
+    private final Network network;
+    private final Supplier<Duty> duty;
+    private final Map<Integer, LinkedHashMap<Peer.Gateway, Box>> boxes = new HashMap<>();
+    private final Map<Integer, TokenBucket> bySender = new HashMap<>();
+    private final Map<Pair, TokenBucket> byPair = new HashMap<>();
+    private final TokenBucket inAll;
+    private Duty last = Duty.MEMBER;
+    private long resumesNanos;
+    private long sweptNanos;
+
+    /// It asks for its duty on any thread.
+    public PostOffice(LongSupplier clock, Network network, Supplier<Duty> duty) {
+        this.clock = clock;
+        this.network = network;
+        this.duty = duty;
+        resumesNanos = sweptNanos = clock.getAsLong();
+        inAll = share(1, sweptNanos);
+    }
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void receive(Peer from, Message message) {
+        if (!(from instanceof Peer.Gateway gateway) || !(message instanceof PostMessage post)) return;
+        switch (post) {
+            case PostMessage.Listen(long box) -> {
+                if (listen(gateway, box)) network.send(gateway, new PostMessage.Listening());
+            }
+            case Carry carry -> {
+                List<Peer.Gateway> to = plan(gateway.bank(), carry);
+                if (!to.isEmpty())
+                    network.broadcast(to, new Carry(gateway.bank(), carry.fromBox(), carry.toBox(), carry.parcel()));
+            }
+            case PostMessage.Listening _ -> {}
+        }
+    }
+
+    private synchronized boolean listen(Peer.Gateway gateway, long box) {
+        long now = clock.getAsLong();
+        if (!serves(now)) return false;
+        var ofBank = boxes.computeIfAbsent(gateway.bank(), _ -> new LinkedHashMap<>());
+        ofBank.putLast(gateway, new Box(box, now));
+        if (ofBank.size() > MAX_BOXES) ofBank.pollFirstEntry();
+        return true;
+    }
+
+    private synchronized List<Peer.Gateway> plan(int sender, Carry carry) {
+        long now = clock.getAsLong();
+        var ofBank = boxes.get(carry.bank());
+        if (ofBank == null || !serves(now)) return List.of();
+        var to = new ArrayList<Peer.Gateway>(1);
+        ofBank.forEach((gateway, box) -> {
+            boolean isMeant = carry.toBox() == Carry.EVERY_BOX || carry.toBox() == box.number;
+            if (isMeant && now - box.heardNanos <= PRESENT_NANOS) to.add(gateway);
+        });
+        long cost = (long) Math.max(carry.parcel().size(), LEAST_BYTES) * to.size();
+        return !to.isEmpty() && charge(new Pair(sender, carry.bank()), cost, now) ? to : List.of();
+    }
+
+    private boolean charge(Pair pair, long cost, long now) {
+        if (now - sweptNanos > PRESENT_NANOS) {
+            // There can be a million pairs. One that is forgotten gains a burst at most.
+            byPair.values().removeIf(bucket -> bucket.hasTokens(now));
+            sweptNanos = now;
+        }
+        return byPair.computeIfAbsent(pair, _ -> share(PAIRS_TO_FILL, now)).tryTake(cost, now)
+                && bySender.computeIfAbsent(pair.from, _ -> share(SENDERS_TO_FILL, now))
+                        .tryTake(cost, now)
+                && inAll.tryTake(cost, now);
+    }
+
+    private TokenBucket share(int ofSoMany, long now) {
+        return new TokenBucket(() -> last.bytesPerSecond / ofSoMany, BURST, now);
+    }
+
+    private boolean serves(long now) {
+        Duty present = duty.get();
+        if (present == Duty.NONE) return false;
+        if (last == Duty.STANDBY && present == Duty.MEMBER) resumesNanos = now + SETTLING_NANOS;
+        last = present;
+        return now - resumesNanos >= 0;
+    }
+}

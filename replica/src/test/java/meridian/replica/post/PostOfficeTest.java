@@ -1,0 +1,50 @@
+package meridian.replica.post;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.message.PostMessage.Carry;
+import meridian.protocol.wire.Bytes;
+import meridian.replica.post.PostOffice.Duty;
+import org.junit.jupiter.api.Test;
+
+class PostOfficeTest {
+    private static final Bytes QUARTER_MIB = new Bytes(new byte[256 << 10]);
+
+    private long nanos;
+    private int carried;
+    private Duty duty = Duty.STANDBY;
+    private final PostOffice office =
+            new PostOffice(() -> nanos, (_, message) -> carried += message instanceof Carry ? 1 : 0, () -> duty);
+
+    /// How many MiB get through, of 64 sent at once.
+    private int flood(int from, int to) {
+        office.receive(new Peer.Gateway(to, 1), new PostMessage.Listen(7));
+        carried = 0;
+        for (int i = 0; i < 256; i++) office.receive(new Peer.Gateway(from, 1), new Carry(to, 5, 7, QUARTER_MIB));
+        return carried / 4;
+    }
+
+    @Test
+    void aPairASenderAndAllTogetherEachHaveABound() {
+        assertEquals(List.of(4, 0, 4, 0), List.of(flood(0, 1), flood(0, 1), flood(0, 2), flood(0, 3)));
+        assertEquals(24, IntStream.range(1, 20).map(sender -> flood(sender, 0)).sum());
+        nanos += Duration.ofSeconds(1).toNanos();
+        assertEquals(4, flood(0, 1));
+    }
+
+    @Test
+    void aNodeThatIsBehindOrHasJustTakenASeatRelaysNothing() {
+        assertEquals(4, flood(0, 1));
+        duty = Duty.NONE;
+        assertEquals(0, flood(2, 3));
+        duty = Duty.MEMBER;
+        assertEquals(0, flood(2, 3));
+        nanos += Duration.ofSeconds(3).toNanos();
+        assertEquals(1, flood(2, 3));
+    }
+}

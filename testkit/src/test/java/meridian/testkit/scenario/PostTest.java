@@ -1,0 +1,148 @@
+package meridian.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import meridian.client.post.Letter;
+import meridian.client.post.Post;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.message.PostMessage.Carry;
+import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Role;
+import meridian.protocol.wire.Bytes;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Letters between two banks' gateways, through relays that fail and lie.
+class PostTest {
+    private static final String SECRET = "Ada Lovelace pays her rent";
+
+    /// Answers each letter that ends with a question mark.
+    private static final class Clerk {
+        final Set<String> heard = new LinkedHashSet<>();
+        final Loop loop;
+        final Post post;
+
+        Clerk(Consortium consortium, SimGateway gateway) {
+            loop = gateway.loop("post");
+            post = new Post(gateway.core(), loop, consortium.newDice(), (line, letter) -> {
+                String text = new String(letter, UTF_8);
+                heard.add(line.bank() + ": " + text);
+                if (text.endsWith("?")) line.reply(gateway.name().getBytes(UTF_8));
+            });
+            post.start();
+        }
+
+        void send(int bank, String text) {
+            loop.post(() -> assertNotNull(post.send(bank, text.getBytes(UTF_8))));
+        }
+    }
+
+    private static Simulation small(int standbys) {
+        return Simulation.withSeed(1).cores(4).standbys(standbys).watchers(1).banks(7);
+    }
+
+    private static Clerk clerk(Consortium consortium, int bank) {
+        return new Clerk(consortium, consortium.bank(bank).gateway());
+    }
+
+    @Test
+    void aLetterReachesEachGatewayOfItsBankThatListensAndNoNodeCanReadIt() {
+        var consortium = small(2).start();
+        var senders = new TreeSet<String>();
+        consortium.network().tap((machine, message) -> {
+            if (message instanceof PostMessage) senders.add(machine);
+            if (message instanceof Carry carry)
+                assertFalse(new String(carry.parcel().array(), UTF_8).contains("Lovelace"));
+        });
+        Clerk payer = clerk(consortium, 0);
+        Clerk payee = clerk(consortium, 1);
+        Clerk third = clerk(consortium, 2);
+        payer.send(1, SECRET + "?");
+        consortium.await("a reply", () -> payer.heard.contains("1: gateway-2"));
+        var late = new Clerk(consortium, consortium.bank(1).addSpare());
+        consortium.await("the spare's reply", () -> payer.heard.contains("1: gateway-2b"));
+
+        assertEquals(Set.of("0: " + SECRET + "?"), payee.heard);
+        assertEquals(payee.heard, late.heard);
+        assertEquals(Set.of(), third.heard);
+        assertEquals(Set.of("gateway-1", "gateway-2", "gateway-2b", "gateway-3", "standby-1", "standby-2"), senders);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRelayThatLiesOnlyCostsTime(int which) {
+        var consortium = small(2).start();
+        SimNode liar = consortium.nodes(Role.STANDBY).get(which);
+        Clerk payer = clerk(consortium, 0);
+        Clerk payee = clerk(consortium, 1);
+        Clerk third = clerk(consortium, 2);
+        payer.send(1, "first");
+        third.send(1, "third");
+        consortium.await("both lines", () -> payee.heard.size() == 2);
+        var _ = consortium.network().alter(envelope -> {
+            if (!envelope.isFrom(liar) || !(envelope.message() instanceof Carry real))
+                return List.of(envelope.message());
+            byte[] changed = real.parcel().array().clone();
+            changed[changed.length / 2] ^= 1;
+            return List.of(
+                    new Carry(real.bank(), real.fromBox(), real.toBox(), new Bytes(changed)),
+                    new Carry(2, real.fromBox(), real.toBox(), real.parcel()),
+                    new Carry(real.bank(), real.fromBox(), real.toBox(), new Bytes(new byte[] {2})));
+        });
+        payer.send(1, SECRET + "?");
+
+        consortium.within(Duration.ofSeconds(2)).await("a reply", () -> !payer.heard.isEmpty());
+        assertEquals(Set.of("0: first", "2: third", "0: " + SECRET + "?"), payee.heard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void membersRelayWhereNoStandbyAnswers(int deadStandbys) {
+        var consortium = small(deadStandbys).start();
+        consortium.nodes(Role.STANDBY).forEach(SimNode::kill);
+        Clerk payee = clerk(consortium, 1);
+        clerk(consortium, 0).send(1, SECRET);
+
+        consortium.within(Duration.ofSeconds(3)).await("the letter", () -> payee.heard.contains("0: " + SECRET));
+    }
+
+    @Test
+    void aBankThatNeverListensFillsOnlyItsOwnShare() {
+        var consortium = small(1).start();
+        Clerk payer = clerk(consortium, 0);
+        Clerk payee = clerk(consortium, 1);
+        payer.loop.post(() -> {
+            var large = new byte[Letter.MAX_BYTES];
+            for (int i = 0; i < 128; i++) assertNotNull(payer.post.send(2, large));
+            assertNull(payer.post.send(2, large));
+        });
+        payer.send(1, SECRET);
+
+        consortium.await("the letter", () -> !payee.heard.isEmpty());
+    }
+
+    @Test
+    void nothingIsSentBeforeTheSwitchOfTheRules() {
+        var consortium = small(1).rules(2).start();
+        consortium.network().tap((_, message) -> assertFalse(message instanceof PostMessage));
+        Clerk payee = clerk(consortium, 1);
+        clerk(consortium, 0).send(1, SECRET);
+        consortium.runFor(Duration.ofSeconds(2));
+
+        assertEquals(Set.of(), payee.heard);
+    }
+}
