@@ -14,14 +14,18 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
+import org.jspecify.annotations.Nullable;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
 public final class Startup {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(100);
 
-    /// Counted from the last process that came up, so a large cluster on a small machine has the time it needs.
+    /// Counted from the last process or bank that came up, so a large cluster on a small machine has the time it needs.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /// From so many on they take longer to open than the nodes, and progress is shown in banks too.
+    private static final int MANY_BANKS = 50;
 
     private final Cluster cluster;
     private final Processes processes;
@@ -44,9 +48,11 @@ public final class Startup {
     /// The same, where `hopeless` picks, among those that keep it waiting, any that it should not wait for.
     public void bringUp(List<Entry> wanted, UnaryOperator<List<Entry>> hopeless)
             throws IOException, InterruptedException {
-        start(wanted);
+        launch(wanted);
         try (var http = new ClusterHttp(cluster)) {
-            await(wanted, waiting -> {
+            var banks = cluster.gateways().size() >= MANY_BANKS ? new ServingBanks(cluster, wanted, http) : null;
+            await(wanted, banks, this::listening);
+            await(wanted, banks, waiting -> {
                 List<Entry> healthy = healthy(http, waiting);
                 return healthy.isEmpty() ? hopeless.apply(waiting) : healthy;
             });
@@ -56,7 +62,8 @@ public final class Startup {
 
     /// Starts those that are not running, and returns once all take calls, however far behind they are.
     public void startListening(List<Entry> wanted) throws IOException, InterruptedException {
-        start(wanted);
+        launch(wanted);
+        await(wanted, null, this::listening);
         makeCacheInBackground();
     }
 
@@ -74,7 +81,7 @@ public final class Startup {
         makeCacheInBackground();
     }
 
-    private void start(List<Entry> wanted) throws IOException, InterruptedException {
+    private void launch(List<Entry> wanted) throws IOException, InterruptedException {
         List<Entry> stopped = wanted.stream()
                 .filter(process -> processes.find(process).isEmpty())
                 .toList();
@@ -84,8 +91,6 @@ public final class Startup {
             if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));
         }
         Unit.start(Unit.of(cluster, stopped));
-
-        await(wanted, this::listening);
     }
 
     private void prepare(List<Entry> stopped) throws IOException, InterruptedException {
@@ -101,21 +106,28 @@ public final class Startup {
 
     private void awaitHealthy(List<Entry> wanted) throws IOException, InterruptedException {
         try (var http = new ClusterHttp(cluster)) {
-            await(wanted, waiting -> healthy(http, waiting));
+            await(wanted, null, waiting -> healthy(http, waiting));
         }
     }
 
     /// Waits until `ready` has picked each of them.
-    private void await(List<Entry> wanted, UnaryOperator<List<Entry>> ready) throws IOException, InterruptedException {
+    private void await(List<Entry> wanted, @Nullable ServingBanks banks, UnaryOperator<List<Entry>> ready)
+            throws IOException, InterruptedException {
         var progress = new Progress();
         var waiting = new ArrayList<>(wanted);
         long lastArrivalNanos = System.nanoTime();
+        int paidBefore = 0;
         while (true) {
             if (waiting.removeAll(ready.apply(waiting))) lastArrivalNanos = System.nanoTime();
             tend();
             if (waiting.isEmpty()) return;
             if (System.nanoTime() - lastArrivalNanos > PATIENCE.toNanos()) throw stuck(waiting.getFirst());
-            progress.report(() -> (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up");
+            String up = (wanted.size() - waiting.size()) + " of " + wanted.size() + " processes are up";
+            int paying = banks == null ? 0 : banks.count();
+            if (paying > paidBefore) lastArrivalNanos = System.nanoTime();
+            paidBefore = paying;
+            progress.report(
+                    () -> banks == null ? up : up + ", and " + paying + " of " + banks.all() + " banks can pay");
             Thread.sleep(POLL);
         }
     }

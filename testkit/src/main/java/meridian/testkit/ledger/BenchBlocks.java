@@ -34,7 +34,7 @@ final class BenchBlocks {
     BenchBlocks(int accounts, Numbering numbering, double skew) {
         this.numbering = numbering;
         this.perBank = accounts / BANKS;
-        this.shape = new Shape(skew, Shape.USUAL.declineShare(), 0, 0, 0, 0);
+        this.shape = new Shape(Shape.USUAL.banks(), skew, Shape.USUAL.declineShare(), 0, 0, 0, 0);
         var keys = new long[perBank * BANKS];
         Arrays.setAll(keys, i -> AccountId.key(i / perBank, numbering.number(1 + i % perBank)));
         Arrays.sort(keys);

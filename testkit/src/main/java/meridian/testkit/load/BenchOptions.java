@@ -3,6 +3,7 @@ package meridian.testkit.load;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.cli.CommandFailure;
+import meridian.cli.layout.BankShares;
 import meridian.client.Await;
 import meridian.testkit.load.traffic.RateSchedule;
 import meridian.testkit.load.traffic.RateSchedule.Step;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Option;
 public final class BenchOptions {
     private static final double MAX_SECONDS = 86_400;
     private static final int MAX_BATCH = 10_000;
+    private static final int LULL_SECONDS = 5;
 
     enum Via {
         SDK,
@@ -58,6 +60,35 @@ public final class BenchOptions {
             paramLabel = "RxS",
             description = "Rates and their seconds, repeated, in place of --rate: 0x3,60000x1 bursts after silence.")
     List<String> schedule = List.of();
+
+    @Option(
+            names = "--step-from",
+            paramLabel = "R",
+            description = "After the warm-up, fall to this rate for " + LULL_SECONDS
+                    + " s, so that measuring begins with a step.")
+    @Nullable
+    Double stepFrom;
+
+    @Option(
+            names = "--shares",
+            paramLabel = "rank|national",
+            description =
+                    "The banks' sizes fall as 1/rank (the default), or the largest sends 25%%, ten 70%%, and all but 30 send 8%%.")
+    BankShares shares = BankShares.RANK;
+
+    @Option(names = "--feeds", description = "Every bank also follows its feed, and each entry is checked.")
+    boolean feeds;
+
+    @Option(
+            names = "--feed-ms",
+            paramLabel = "MS",
+            description = "With --feeds: a bank that is up to date asks at most this often (default: 0, at once).")
+    int feedMillis;
+
+    @Option(
+            names = "--own-connections",
+            description = "With --via sdk: banks share no connection to a node, as if each ran its own process.")
+    boolean ownConnections;
 
     @Option(names = "--batch", paramLabel = "N", description = "At most N transfers a signed batch, or HTTP request.")
     int batch = MAX_BATCH;
@@ -118,6 +149,9 @@ public final class BenchOptions {
         require(batch >= 1 && batch <= MAX_BATCH, "--batch is from 1 to " + MAX_BATCH);
         require(absentBank == null || (via == Via.SDK && replay == null), "--without needs --via sdk, and no --replay");
         require(!alone || via == Via.HTTP, "--alone needs --via http");
+        require(!ownConnections || via == Via.SDK, "--own-connections needs --via sdk");
+        require(feedMillis == 0 || (feeds && feedMillis > 0), "--feed-ms needs --feeds, and cannot be negative");
+        require(lull().isEmpty() || replay == null, "--step-from does not go with --replay");
         require(stepMillis >= 10, "--step-ms is at least 10");
         require(readRate >= 0, "--reads cannot be negative");
     }
@@ -128,8 +162,12 @@ public final class BenchOptions {
                 : schedule.stream().map(Step::parse).toList();
     }
 
+    List<Step> lull() {
+        return stepFrom == null ? List.of() : List.of(new Step(stepFrom, LULL_SECONDS));
+    }
+
     Shape shape() {
-        return new Shape(skew, declineShare, dominantBankShare, hotPayerShare, hotPayeeShare, tinyBankRate);
+        return new Shape(shares, skew, declineShare, dominantBankShare, hotPayerShare, hotPayeeShare, tinyBankRate);
     }
 
     /// Long enough for the JIT compilers of the nodes and of this process, which have more to do at a higher rate.

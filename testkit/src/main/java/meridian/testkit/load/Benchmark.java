@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
-import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -22,12 +20,9 @@ import meridian.testkit.load.check.Balances;
 import meridian.testkit.load.check.Checker;
 import meridian.testkit.load.check.Findings;
 import meridian.testkit.load.check.NodeExports;
-import meridian.testkit.load.drive.Confirmation;
 import meridian.testkit.load.drive.Doors;
-import meridian.testkit.load.drive.Driver;
 import meridian.testkit.load.drive.HttpDoors;
 import meridian.testkit.load.drive.SdkDoors;
-import meridian.testkit.load.report.Breakdown;
 import meridian.testkit.load.report.Figures;
 import meridian.testkit.load.report.Report;
 import meridian.testkit.load.traffic.AccountDirectory;
@@ -37,9 +32,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// One run: note every balance, offer the load, and check all that came back.
 public final class Benchmark {
-    /// Time for every host to hear of the start.
-    private static final long LEAD_NANOS = 200_000_000;
-
     private static final int CONNECTIONS_FOR_ARRAYS = 64;
     private static final int CONNECTIONS_FOR_SINGLES = 2048;
 
@@ -49,7 +41,6 @@ public final class Benchmark {
     private final Spellings spellings;
     private final Workload workload;
     private final ObjectNode report;
-    private boolean isMeasuring;
 
     /// The report is filled in as the run goes, so that after a failure it holds what was known by then.
     public Benchmark(Cluster cluster, BenchOptions options, ObjectNode report, Runnable onMeasuring)
@@ -85,34 +76,43 @@ public final class Benchmark {
     private void lead(NodeExports exports, Scraper scraper)
             throws IOException, InterruptedException, ExecutionException {
         // Exports take seconds, as do taking the gateways over and handing them back, so these overlap.
-        Future<Balances> before = inBackground(() -> exports.balances(0));
-        Future<Balances> after;
-        Traffic traffic;
+        var before = new FutureTask<>(() -> exports.balances(0));
+        inBackground(before);
+        var lastHeight = new AtomicLong();
+        var after = new FutureTask<>(() -> exports.balances(lastHeight.get()));
+        HostRun own;
         Transcript transcript;
-        Breakdown breakdown;
         try (var convener = new Convener(cluster, banks());
                 Doors doors = openDoors()) {
-            Start start = start(present(before.get().accounts()));
-            traffic = workload.traffic(start);
+            Start start = start(before.get());
             convener.start(workload.terms(), start);
+            own = new HostRun(workload, start, doors.byBank());
             scraper.begin(); // A process's first scrape is costly, and belongs in the warm-up.
-            Transcript own = drive(doors, traffic, start, scraper::begin);
-            breakdown = scraper.end();
-            transcript = convener.collect(Confirmation.of(own, traffic, doors.byBank()));
-            Terminal.note("checking every outcome and balance");
-            long lastHeight = Math.max(transcript.highestHeight(), before.get().height());
-            after = inBackground(() -> exports.balances(lastHeight));
+            Runnable measuring = () -> {
+                scraper.begin();
+                onMeasuring.run();
+            };
+            HostRun.Ending ending = height -> {
+                scraper.end();
+                lastHeight.set(convener.end(height));
+                Terminal.note("checking every outcome and balance");
+                inBackground(after);
+                return lastHeight.get();
+            };
+            transcript = convener.collect(own.drive(measuring, ending), own.figures());
         }
-        var figures = new Figures(traffic, transcript, workload.period());
+        Figures figures = own.figures();
         report.setAll(Report.of(figures, transcript, spellings.banks()));
-        breakdown.addTo(report);
+        scraper.breakdown().addTo(report);
+        long feedsBehind = Report.addFeeds(report, transcript.feeds(), figures.credits(), lastHeight.get());
         long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
-        Findings findings = check(exports, traffic, transcript, before.get(), after.get());
+        Findings findings = check(exports, own.traffic(), transcript, before.get(), after.get());
         Report.addFindings(report, findings);
         if (findings.count() > 0)
             throw new CommandFailure(
                     findings.count() + " wrong: " + findings.examples().getFirst());
         if (unfinished > 0) throw new CommandFailure(unfinished + " transfers had no certified outcome in the end");
+        if (feedsBehind > 0) throw new CommandFailure(feedsBehind + " banks had not read their feeds to the end");
     }
 
     private AccountDirectory present(AccountDirectory all) throws IOException {
@@ -122,28 +122,30 @@ public final class Benchmark {
                 : all.without(cluster.genesis().roster().requireBank(absent).index());
     }
 
-    private Start start(AccountDirectory accounts) {
+    private Start start(Balances opening) throws IOException {
         var random = new SecureRandom();
-        var start = new Start(requireNonNullElse(options.seed, random.nextLong(1L << 48)), random.nextLong(), accounts);
+        var start = new Start(
+                requireNonNullElse(options.seed, random.nextLong(1L << 48)),
+                random.nextLong(),
+                opening.height(),
+                present(opening.accounts()));
         report.put("seed", start.seed());
         return start;
     }
 
-    private static <T> Future<T> inBackground(Callable<T> work) {
-        var task = new FutureTask<>(work);
-        Thread.ofPlatform().name("export").daemon().start(task);
-        return task;
+    private static void inBackground(Runnable export) {
+        Thread.ofPlatform().name("export").daemon().start(export);
     }
 
     private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
         try (Doors doors = openDoors()) {
-            Start start = guest.join(workload.terms());
-            Traffic traffic = workload.traffic(start);
-            guest.handIn(Confirmation.of(drive(doors, traffic, start, () -> {}), traffic, doors.byBank()));
+            var own = new HostRun(workload, guest.join(workload.terms()), doors.byBank());
+            guest.handIn(own.drive(onMeasuring, guest::end), own.figures());
         }
     }
 
     private Doors openDoors() throws IOException, InterruptedException {
+        if (options.ownConnections) System.setProperty("meridian.ownConnections", "true");
         if (options.via == BenchOptions.Via.SDK)
             return SdkDoors.open(cluster, options.batch, options.await, options.absentBank);
         new Startup(cluster).bringUp(cluster.localGatewayProcesses());
@@ -154,25 +156,6 @@ public final class Benchmark {
                 spellings,
                 hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS,
                 options.await);
-    }
-
-    private Transcript drive(Doors doors, Traffic traffic, Start start, Runnable afterWarmup)
-            throws InterruptedException, ExecutionException {
-        Terminal.note("warming up");
-        Traffic prelude = workload.prelude(start);
-        if (prelude != null) {
-            new Driver(prelude, doors.byBank(), workload.preludePace(), System.nanoTime()).run((_, _, _) -> {});
-        }
-        var progress = new Progress();
-        var driver = new Driver(traffic, doors.byBank(), workload.pace(), System.nanoTime() + LEAD_NANOS);
-        return driver.run((nowNanos, answered, total) -> {
-            if (!isMeasuring && nowNanos >= workload.period().startNanos()) {
-                isMeasuring = true;
-                afterWarmup.run();
-                onMeasuring.run();
-            }
-            progress.report(() -> "%d s: %,d of %,d answered".formatted(nowNanos / 1_000_000_000, answered, total));
-        });
     }
 
     /// The run's own record is enough if it explains every balance. Listing all transfers takes far longer, and is

@@ -18,6 +18,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.protocol.roster.Address;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
 import meridian.server.http.HttpError;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
@@ -26,6 +27,7 @@ import meridian.server.http.Request;
 import meridian.server.http.Response;
 import meridian.server.http.Routes;
 import meridian.server.http.Token;
+import meridian.testkit.load.report.Figures;
 import meridian.testkit.load.traffic.Transcript;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /// checked alone, since each outcome depends on what the others paid in.
 final class Convener implements AutoCloseable {
     static final String JOIN = "/v1/join/";
+    static final String END = "/v1/end/";
     static final String TRANSCRIPTS = "/v1/transcripts/";
     static final Duration PATIENCE = Duration.ofMinutes(3);
 
@@ -41,8 +44,10 @@ final class Convener implements AutoCloseable {
     private static final HttpLimits LIMITS = new HttpLimits(1 << 30, 8L << 30, 1024, PATIENCE.toMillis());
 
     private final Map<String, CompletableFuture<byte[]>> arrivals = new TreeMap<>();
+    private final Map<String, CompletableFuture<byte[]>> heights = new TreeMap<>();
     private final Map<String, CompletableFuture<byte[]>> transcripts = new TreeMap<>();
     private final CompletableFuture<Response> started = new CompletableFuture<>();
+    private final CompletableFuture<Response> ended = new CompletableFuture<>();
     private final CompletableFuture<Response> received = new CompletableFuture<>();
     private final IoThreads threads = new IoThreads("convener", 1);
     private final @Nullable HttpServer server;
@@ -53,6 +58,7 @@ final class Convener implements AutoCloseable {
         for (Entry gateway : cluster.gateways()) {
             if (own.contains(gateway)) continue;
             arrivals.put(gateway.host(), new CompletableFuture<>());
+            heights.put(gateway.host(), new CompletableFuture<>());
             transcripts.put(gateway.host(), new CompletableFuture<>());
         }
         server = arrivals.isEmpty() ? null : listen(cluster, Token.read(cluster.tokenFileOf(first.bank())));
@@ -61,6 +67,7 @@ final class Convener implements AutoCloseable {
     private HttpServer listen(Cluster cluster, Token token) {
         var routes = new Routes(Map.of(token, "bench"));
         routes.add("POST", JOIN + "{host}", request -> admit(request, token, arrivals, started));
+        routes.add("POST", END + "{host}", request -> admit(request, token, heights, ended));
         routes.add("POST", TRANSCRIPTS + "{host}", request -> admit(request, token, transcripts, received));
         var tls = new HttpSettings.Tls(
                 cluster.certificateFile().orElseThrow(), cluster.dir().resolve(Cluster.CERTIFICATE_KEY));
@@ -91,11 +98,23 @@ final class Convener implements AutoCloseable {
         started.complete(Response.of(200, BYTES, start.encoded()));
     }
 
-    /// The other hosts keep their gateways open until this is called.
-    Transcript collect(Transcript own) throws InterruptedException, ExecutionException {
+    /// Waits until the load of every host is over, and tells them the highest height that any has seen.
+    long end(long ownHeight) throws InterruptedException, ExecutionException {
+        long highest = ownHeight;
+        for (var height : heights.entrySet()) highest = Math.max(highest, Reader.decode(await(height), Reader::u64));
+        ended.complete(Response.of(200, BYTES, new Writer().u64(highest).toBytes()));
+        return highest;
+    }
+
+    /// Also adds the other hosts' figures to these. They keep their gateways open until this is called.
+    Transcript collect(Transcript own, Figures figures) throws InterruptedException, ExecutionException {
         received.complete(Response.of(200, BYTES, new byte[0]));
         var parts = new ArrayList<>(List.of(own));
-        for (var part : transcripts.entrySet()) parts.add(Reader.decode(await(part), Transcript::read));
+        for (var part : transcripts.entrySet()) {
+            var in = new Reader(await(part));
+            figures.addAll(in);
+            parts.add(in.whole(Transcript::read));
+        }
         return Transcript.merge(parts);
     }
 
@@ -116,6 +135,7 @@ final class Convener implements AutoCloseable {
     public void close() {
         var calledOff = new HttpError(409, "called_off", "the first host called the run off");
         started.completeExceptionally(calledOff);
+        ended.completeExceptionally(calledOff);
         received.completeExceptionally(calledOff);
         if (server != null) server.close();
         threads.close();

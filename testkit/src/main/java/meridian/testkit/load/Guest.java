@@ -11,6 +11,8 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.roster.Address;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
+import meridian.testkit.load.report.Figures;
 import meridian.testkit.load.traffic.Transcript;
 
 /// A load host other than the first. It gets its start from the [Convener], and hands its transcript in there.
@@ -44,8 +46,13 @@ final class Guest {
         }
     }
 
-    void handIn(Transcript transcript) throws InterruptedException {
-        post(Convener.TRANSCRIPTS, transcript.encoded());
+    /// Returns the highest height that any host has seen, once the load of all is over.
+    long end(long height) throws InterruptedException {
+        return Reader.decode(post(Convener.END, new Writer().u64(height).toBytes()), Reader::u64);
+    }
+
+    void handIn(Transcript transcript, Figures figures) throws InterruptedException {
+        post(Convener.TRANSCRIPTS, new Writer().put(figures).put(transcript).toBytes());
     }
 
     private byte[] post(String path, byte[] body) throws InterruptedException {

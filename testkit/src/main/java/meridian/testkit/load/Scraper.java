@@ -25,6 +25,7 @@ final class Scraper {
     private final List<Entry> gateways;
     private final List<Entry> nodes;
     private Map<Entry, CompletableFuture<Optional<Scrape>>> first = Map.of();
+    private Breakdown breakdown = new Breakdown(List.of(), List.of());
 
     Scraper(Cluster cluster, ClusterHttp http) {
         this.http = http;
@@ -39,9 +40,13 @@ final class Scraper {
         first = scrapeAll();
     }
 
-    Breakdown end() {
+    void end() {
         var last = scrapeAll();
-        return new Breakdown(counted(gateways, last), counted(nodes, last));
+        breakdown = new Breakdown(counted(gateways, last), counted(nodes, last));
+    }
+
+    Breakdown breakdown() {
+        return breakdown;
     }
 
     private List<Scrape> counted(List<Entry> processes, Map<Entry, CompletableFuture<Optional<Scrape>>> last) {

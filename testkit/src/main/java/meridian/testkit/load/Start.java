@@ -6,13 +6,15 @@ import meridian.protocol.wire.Writer;
 import meridian.testkit.load.traffic.AccountDirectory;
 
 /// What all hosts of a run must share. They begin when they get it, so their clocks need not agree.
-record Start(long seed, long idSalt, AccountDirectory accounts) implements Writable {
+///
+/// @param height that of the balances before the run
+record Start(long seed, long idSalt, long height, AccountDirectory accounts) implements Writable {
     static Start read(Reader in) {
-        return new Start(in.i64(), in.i64(), AccountDirectory.read(in));
+        return new Start(in.i64(), in.i64(), in.u64(), AccountDirectory.read(in));
     }
 
     @Override
     public void write(Writer out) {
-        out.i64(seed).i64(idSalt).put(accounts);
+        out.i64(seed).i64(idSalt).u64(height).put(accounts);
     }
 }

@@ -36,7 +36,7 @@ final class Workload {
 
     Traffic traffic(Start start) {
         if (replay != null) return replay;
-        var schedule = RateSchedule.of(warmupSeconds, options.pattern(), seconds);
+        var schedule = RateSchedule.of(warmupSeconds, options.lull(), options.pattern(), seconds);
         return new SyntheticTraffic(start.accounts(), schedule, options.shape(), start.seed(), start.idSalt());
     }
 
@@ -53,7 +53,11 @@ final class Workload {
     }
 
     Period period() {
-        return new Period(replay == null ? nanos(warmupSeconds) : 0, nanos(seconds), options.stepMillis * 1_000_000L);
+        double lullSeconds = options.lull().stream().mapToDouble(Step::seconds).sum();
+        return new Period(
+                replay == null ? nanos(warmupSeconds + lullSeconds) : 0,
+                nanos(seconds),
+                options.stepMillis * 1_000_000L);
     }
 
     Pace pace() {
@@ -62,9 +66,18 @@ final class Workload {
                 options.batch, !options.noRetry, readsPerTransfer, period().endNanos(), nanos(options.drainSeconds));
     }
 
+    boolean followsFeeds() {
+        return options.feeds;
+    }
+
+    long feedIntervalNanos() {
+        return options.feedMillis * 1_000_000L;
+    }
+
     /// Equal on two hosts if they would make the same traffic.
     String terms() {
-        return List.of(options.pattern(), options.shape(), period(), meanRate).toString();
+        return List.of(options.pattern(), options.lull(), options.shape(), period(), meanRate, options.feeds)
+                .toString();
     }
 
     private static long nanos(double seconds) {

@@ -9,15 +9,27 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import meridian.client.Answer;
 import meridian.client.Basis;
+import meridian.client.Feed;
+import meridian.client.Status;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.wire.Reader;
 import meridian.testkit.load.check.Balances;
 import meridian.testkit.load.check.Checker;
 import meridian.testkit.load.check.Findings;
 import meridian.testkit.load.check.Limit;
 import meridian.testkit.load.check.Posting;
+import meridian.testkit.load.drive.Confirmation;
+import meridian.testkit.load.drive.Door;
+import meridian.testkit.load.drive.Reply;
+import meridian.testkit.load.traffic.AnswerLog;
 import meridian.testkit.load.traffic.Answers;
+import meridian.testkit.load.traffic.FeedRead;
 import meridian.testkit.load.traffic.Reading;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
@@ -30,7 +42,8 @@ class CheckerTest {
     private static final long BOB = AccountId.key(1, 9);
 
     private final List<Answers> answers = new ArrayList<>();
-    private final List<Answers> finals = new ArrayList<>();
+    private final List<Transcript.Revision> revisions = new ArrayList<>();
+    private final List<FeedRead> feeds = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private final Map<Long, Limit> limitsBefore = new HashMap<>();
     private final Map<Long, Limit> limitsAfter = new HashMap<>();
@@ -85,10 +98,42 @@ class CheckerTest {
     @Test
     void anEarlyAnswerMustKeepItsPlace() {
         answer(0, APPLIED, 11);
-        finals.add(new Answers(0, 0, 1, APPLIED.code(), 11, 0, Basis.COMMIT, 0));
+        confirm(_ -> new Answer(Status.APPLIED, "", 11, 0, true, Basis.COMMIT));
         assertEquals(List.of(), check(40, 60).examples());
-        finals.set(0, new Answers(0, 0, 1, APPLIED.code(), 12, 0, Basis.COMMIT, 0));
+        confirm(_ -> new Answer(Status.APPLIED, "", 12, 0, true, Basis.COMMIT));
         assertFinds("the early answer", check(40, 60));
+    }
+
+    @Test
+    void bothEndsOfAnEarlyStretchAreConfirmed() {
+        answers.add(new Answers(0, 0, 5, APPLIED.code(), 11, 3, Basis.VOTED, 0));
+        for (int moved : new int[] {0, 4}) {
+            confirm(sequence ->
+                    new Answer(Status.APPLIED, "", sequence == moved ? 12 : 11, 3 + sequence, true, Basis.COMMIT));
+        }
+        assertEquals(
+                List.of(0, 4),
+                revisions.stream().map(each -> each.early().firstSequence()).toList());
+        assertEquals(2, confirm(_ -> Answer.uncertified(Status.PENDING, "")).unconfirmed());
+    }
+
+    @Test
+    void aFeedMustHoldEachCreditOnceWithItsPlaceAndBalance() {
+        answer(0, APPLIED, 11);
+        var paid = new TransferFields();
+        new OneEach().describe(0, 0, paid);
+        long right = FeedRead.fold(0, 11, 0, paid, true, 60);
+        feeds.add(new FeedRead(1, 20, 1, right, 1, 0));
+        assertEquals(List.of(), check(40, 60).examples());
+        for (long wrong : new long[] {
+            0,
+            FeedRead.fold(right, 11, 0, paid, true, 60),
+            FeedRead.fold(0, 12, 0, paid, true, 60),
+            FeedRead.fold(0, 11, 0, paid, true, 61)
+        }) {
+            feeds.set(0, new FeedRead(1, 20, 1, wrong, 1, 0));
+            assertFinds("in the feed of bank 1", check(40, 60));
+        }
     }
 
     @Test
@@ -128,12 +173,50 @@ class CheckerTest {
         answers.add(new Answers(bank, 0, 1, outcome.code(), height, 0, Basis.LOCKED, 0));
     }
 
+    /// As it arrives from another host.
+    private Transcript transcript() {
+        var log = new AnswerLog();
+        answers.forEach(log::add);
+        byte[] sent = new Transcript(log, revisions, 0, readings, feeds, 0, 0).encoded();
+        return Transcript.merge(List.of(Reader.decode(sent, Transcript::read)));
+    }
+
+    private Transcript confirm(IntFunction<Answer> finals) {
+        Transcript confirmed = Confirmation.of(transcript(), new OneEach(), Map.of(0, new Confirming(finals)));
+        revisions.addAll(confirmed.revisions());
+        return confirmed;
+    }
+
+    private record Confirming(IntFunction<Answer> finals) implements Door {
+        @Override
+        public void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener) {
+            listener.accept(sequences.stream().map(finals::apply).toList());
+        }
+
+        @Override
+        public boolean isFree() {
+            return true;
+        }
+
+        @Override
+        public void send(Traffic traffic, int firstSequence, int count, Reply reply) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void read(long account, long minHeight, BalanceListener listener) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Feed> feed(long fromHeight) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
     private Findings check(long alice, long bob, Posting... listed) {
         var checker = new Checker(
-                new OneEach(),
-                new Transcript(answers, finals, readings, 0, 0, 0),
-                balances(10, 100, 0, limitsBefore),
-                balances(20, alice, bob, limitsAfter));
+                new OneEach(), transcript(), balances(10, 100, 0, limitsBefore), balances(20, alice, bob, limitsAfter));
         List.of(listed).forEach(checker);
         return checker.finish();
     }

@@ -55,7 +55,7 @@ final class Replay {
         this.spellings = spellings;
         this.sent = sent;
         this.findings = findings;
-        balances = opening.minorUnits().clone();
+        balances = opening.unpacked();
         places = new long[spellings.banks().size()][];
         Arrays.setAll(places, bank -> new long[sent.serials(bank)]);
         reads.addAll(sent.reads());
@@ -89,6 +89,7 @@ final class Replay {
     }
 
     void finish(Balances closing) {
+        long[] closed = closing.unpacked();
         checkReadsBelow(Long.MAX_VALUE);
         for (int slot = 0; slot < balances.length; slot++) {
             long account = plan.accounts().keyAt(slot);
@@ -96,7 +97,7 @@ final class Replay {
             int theirs = closing.accounts().slotOf(account);
             findings.require(
                     NO_OVERDRAFT,
-                    theirs >= 0 && closing.minorUnits()[theirs] == expected,
+                    theirs >= 0 && closed[theirs] == expected,
                     () -> plan.spell(account) + " does not close with its transfers' sum, " + expected);
         }
         for (int bank = 0; bank < places.length; bank++) checkRefusals(bank);

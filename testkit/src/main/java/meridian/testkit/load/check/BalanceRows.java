@@ -11,25 +11,26 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
-import java.util.stream.LongStream;
 import meridian.protocol.operation.AccountId;
 
 /// Reads a node's export of balances and limits straight from its bytes. With a string for each cell, 15 million rows
 /// took longer than most runs.
 final class BalanceRows {
     private final ToIntFunction<String> bankIndex;
-    private final LongStream.Builder keys = LongStream.builder();
-    private final LongStream.Builder amounts = LongStream.builder();
+    private final int banks;
+    private final Balances.Builder balances = new Balances.Builder();
     private final Map<Long, Limit> limits = new HashMap<>();
     private final byte[] buffer = new byte[1 << 18];
     private byte[] bankName = {};
     private int bank;
 
-    BalanceRows(ToIntFunction<String> bankIndex) {
+    /// Rows of any but the first `banks` are left out.
+    BalanceRows(ToIntFunction<String> bankIndex, int banks) {
+        this.banks = banks;
         this.bankIndex = bankIndex;
     }
 
-    Balances read(InputStream csv, long height, int banks) throws IOException {
+    Balances read(InputStream csv, long height) throws IOException {
         for (int skipped = csv.read(); skipped != '\n'; skipped = csv.read()) {
             if (skipped < 0) throw new EOFException("the export has no heading");
         }
@@ -46,8 +47,7 @@ final class BalanceRows {
             System.arraycopy(buffer, start, buffer, 0, kept);
         }
         if (kept > 0) throw new EOFException("the export ends in the middle of a row");
-        return Balances.of(height, keys.build().toArray(), amounts.build().toArray(), banks)
-                .with(limits);
+        return balances.build(height, banks).with(limits);
     }
 
     private void row(int start, int end) {
@@ -58,9 +58,9 @@ final class BalanceRows {
             bankName = Arrays.copyOfRange(buffer, start, dash);
             bank = bankIndex.applyAsInt(new String(bankName, US_ASCII));
         }
+        if (bank >= banks) return;
         long key = AccountId.key(bank, digits(dash + 1, afterAccount));
-        keys.add(key);
-        amounts.add(digits(afterAccount + 1, afterAmount));
+        balances.add(key, digits(afterAccount + 1, afterAmount));
         if (afterAmount + 1 == end) return;
         String limit = new String(buffer, afterAmount + 1, end - afterAmount - 1, US_ASCII);
         limits.put(key, Limit.valueOf(limit.toUpperCase(Locale.ROOT)));

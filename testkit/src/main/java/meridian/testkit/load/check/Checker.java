@@ -3,18 +3,17 @@ package meridian.testkit.load.check;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import meridian.client.Basis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
-import meridian.testkit.load.traffic.Answers;
+import meridian.testkit.load.traffic.AccountDirectory;
+import meridian.testkit.load.traffic.AnswerLog;
 import meridian.testkit.load.traffic.Reading;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
 import meridian.testkit.load.traffic.TransferFields;
+import org.jspecify.annotations.Nullable;
 
 /// Replays a run's transfers on the [Model] in their certified order, from the balances before the run, and compares
 /// every outcome, every reading and every balance after it.
@@ -26,15 +25,15 @@ public final class Checker implements Consumer<Posting> {
     private final Balances opening;
     private final Balances closing;
     private final Model model;
-    private final BitSet[] answered;
-    private final List<Answers> certified;
+    private final AnswerLog answers;
+    private final CertifiedOrder certified;
+    private final ExpectedFeeds feeds;
     private final Queue<Reading> readings;
     private final Findings findings = new Findings();
-    private final TransferFields transfer = new TransferFields();
+    private BitSet @Nullable [] answered;
 
-    // The next of our own transfers to replay, and the position of the last.
-    private int run;
-    private int offset;
+    // The last of our own transfers that was replayed, and its position.
+    private TransferFields transfer = new TransferFields();
     private long lastHeight;
     private int lastIndex = Integer.MAX_VALUE;
 
@@ -45,33 +44,14 @@ public final class Checker implements Consumer<Posting> {
         this.opening = opening;
         model = new Model(opening, closing);
         lastHeight = opening.height();
-        answered = transcript.answered(traffic.banks());
-        certified = transcript.answers().stream()
-                .filter(Answers::isCertified)
-                .sorted(Answers.LEDGER_ORDER)
-                .toList();
+        answers = transcript.answers();
+        certified = new CertifiedOrder(answers, traffic);
+        feeds = new ExpectedFeeds(transcript.feeds(), traffic.banks());
         readings = new ArrayDeque<>(transcript.readings().stream()
                 .sorted(Comparator.comparingLong(Reading::height))
                 .toList());
-        for (Answers answers : transcript.answers()) {
-            if (answers.code() != Answers.REJECTED || traffic.mayRepeatIds()) continue;
-            for (int i = 0; i < answers.count(); i++)
-                findings.add(() -> "a valid transfer with a fresh id was rejected");
-        }
-        compareEarlyWith(transcript.finals());
-    }
-
-    private void compareEarlyWith(List<Answers> finals) {
-        var byFirst = new HashMap<List<Integer>, Answers>();
-        finals.forEach(each -> byFirst.put(List.of(each.bank(), each.firstSequence()), each));
-        for (Answers early : certified) {
-            Answers later = byFirst.get(List.of(early.bank(), early.firstSequence()));
-            boolean holds = later == null
-                    || (later.basis() == Basis.COMMIT
-                            && later.code() == early.code()
-                            && Answers.LEDGER_ORDER.compare(later, early) == 0);
-            if (!holds) findings.add(() -> "the early answer " + early + " ended as " + later);
-        }
+        for (Transcript.Revision revision : transcript.revisions())
+            findings.add(() -> "the early answer " + revision.early() + " ended as " + revision.later());
     }
 
     /// Takes the postings after the opening height, in order.
@@ -85,54 +65,71 @@ public final class Checker implements Consumer<Posting> {
         }
         int bank = AccountId.bankOf(posting.from());
         int sequence = traffic.sequenceOf(bank, posting.idHigh(), posting.idLow());
-        if (sequence >= 0 && answered[bank].get(sequence)) {
+        if (sequence >= 0 && isAnswered(bank, sequence)) {
             findings.add(
                     () -> at(posting.height(), posting.index()) + " is a transfer that was refused or is a repeat");
         }
         checkReadingsBelow(posting.height());
-        if (posting.applied()) model.move(posting.from(), posting.to(), posting.amount());
+        if (posting.applied()) move(posting.height(), posting.index(), posting.fields());
+    }
+
+    private boolean isAnswered(int bank, int sequence) {
+        if (answered == null) answered = answers.answered(traffic.banks());
+        return answered[bank].get(sequence);
     }
 
     public Findings finish() {
         replayThrough(Long.MAX_VALUE, 0);
         checkReadingsBelow(Long.MAX_VALUE);
-        for (int slot = 0; slot < opening.accounts().size(); slot++) {
-            long account = opening.accounts().keyAt(slot);
-            int closingSlot = closing.accounts().slotOf(account);
-            long actual = closingSlot < 0 ? Model.NO_ACCOUNT : closing.minorUnits()[closingSlot];
-            if (actual != model.balanceOf(account)) reportBalance(account, "ends with", actual);
-        }
+        for (long i = 0; i < certified.rejected() && !traffic.mayRepeatIds(); i++)
+            findings.add(() -> "a valid transfer with a fresh id was rejected");
+        compareBalances();
+        feeds.compare(findings);
         return findings;
     }
 
+    private void compareBalances() {
+        AccountDirectory accounts = opening.accounts();
+        boolean hasSameSlots = accounts.hasSameAccountsAs(closing.accounts());
+        var seen = new BitSet(accounts.size());
+        closing.forEach((closingSlot, actual) -> {
+            int slot = hasSameSlots
+                    ? closingSlot
+                    : accounts.slotOf(closing.accounts().keyAt(closingSlot));
+            if (slot < 0) return;
+            seen.set(slot);
+            if (actual != model.balanceAt(slot)) reportBalance(accounts.keyAt(slot), "ends with", actual);
+        });
+        for (int slot = seen.nextClearBit(0); slot < accounts.size(); slot = seen.nextClearBit(slot + 1))
+            reportBalance(accounts.keyAt(slot), "ends with", Model.NO_ACCOUNT);
+    }
+
     private void replayThrough(long height, int index) {
-        while (run < certified.size()) {
-            Answers answers = certified.get(run);
-            if (isAfter(answers.height(), answers.firstIndex() + offset, height, index)) return;
-            replay(answers, answers.firstSequence() + offset, answers.firstIndex() + offset);
-            if (++offset == answers.count()) {
-                run++;
-                offset = 0;
-            }
+        while (certified.hasMore() && !isAfter(certified.height(), certified.index(), height, index)) {
+            replay(certified.height(), certified.index(), Outcome.of((byte) certified.code()));
+            certified.advance();
         }
     }
 
-    private void replay(Answers answers, int sequence, int index) {
-        if (!isAfter(answers.height(), index, lastHeight, lastIndex)) {
-            if (!traffic.mayRepeatIds()) findings.add(() -> at(answers.height(), index) + " the position was taken");
+    private void replay(long height, int index, Outcome actual) {
+        if (!isAfter(height, index, lastHeight, lastIndex)) {
+            if (!traffic.mayRepeatIds()) findings.add(() -> at(height, index) + " the position was taken");
             return;
         }
-        lastHeight = answers.height();
+        lastHeight = height;
         lastIndex = index;
-        checkReadingsBelow(lastHeight);
-        traffic.describe(answers.bank(), sequence, transfer);
-        Outcome actual = Outcome.of((byte) answers.code());
+        checkReadingsBelow(height);
+        transfer = certified.transfer();
         Outcome expected = model.decide(transfer.from, transfer.to, transfer.amount, actual);
-        if (actual != expected) {
-            findings.add(() -> at(answers.height(), index) + " the outcome is " + actual + " and not " + expected);
-        }
+        if (actual != expected)
+            findings.add(() -> at(height, index) + " the outcome is " + actual + " and not " + expected);
         // Follow the ledger, so that one wrong outcome counts once.
-        if (actual == Outcome.APPLIED) model.move(transfer.from, transfer.to, transfer.amount);
+        if (actual == Outcome.APPLIED) move(height, index, transfer);
+    }
+
+    private void move(long height, int index, TransferFields applied) {
+        model.move(applied.from, applied.to, applied.amount);
+        feeds.add(height, index, applied, model);
     }
 
     private void checkReadingsBelow(long height) {

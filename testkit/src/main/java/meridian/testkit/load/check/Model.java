@@ -19,7 +19,7 @@ final class Model {
         limitsBefore = opening.limits();
         limitsAfter = closing.limits();
         accounts = opening.accounts();
-        balances = opening.minorUnits().clone();
+        balances = opening.unpacked();
     }
 
     /// The outcome that the rules give. No export says when an account's limit changed, or how much is held, so where
@@ -53,6 +53,10 @@ final class Model {
         int payee = accounts.slotOf(to);
         if (payer >= 0) balances[payer] -= amount;
         if (payee >= 0) balances[payee] += amount;
+    }
+
+    long balanceAt(int slot) {
+        return balances[slot];
     }
 
     long balanceOf(long account) {

@@ -49,8 +49,10 @@ public final class NodeExports {
             HttpResponse<InputStream> answer = open(node, "/v1/exports/balances?limits=true&min_height=" + minHeight);
             long height = answer.headers().firstValueAsLong("Meridian-Height").orElseThrow();
             try (InputStream csv = answer.body()) {
-                return new BalanceRows(this::bankIndex)
-                        .read(csv, height, spellings.banks().size());
+                return new BalanceRows(
+                                name -> bankIndex(spellings, name),
+                                spellings.banks().size())
+                        .read(csv, height);
             }
         });
     }
@@ -82,11 +84,11 @@ public final class NodeExports {
     }
 
     private long key(String account) {
-        return AccountId.parse(account, this::bankIndex).key();
+        return AccountId.parse(account, name -> bankIndex(spellings, name)).key();
     }
 
     /// Banks that were admitted after the genesis all count as one that the model does not follow.
-    private int bankIndex(String name) {
+    public static int bankIndex(Spellings spellings, String name) {
         int index = spellings.bankIndex(name);
         return index < 0 ? spellings.banks().size() : index;
     }

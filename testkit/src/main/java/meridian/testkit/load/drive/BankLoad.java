@@ -6,7 +6,6 @@ import meridian.testkit.load.drive.Resends.Run;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Reading;
 import meridian.testkit.load.traffic.Traffic;
-import meridian.testkit.load.traffic.Transcript;
 import meridian.testkit.load.traffic.TransferFields;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +20,15 @@ final class BankLoad {
 
     // Confined to the offering thread.
     private int nextSequence;
+    private long nextDueNanos;
     private int nextReadSequence;
     private double readsOwed;
 
+    private volatile boolean hasResent;
+
     // Guarded by this.
     private final Resends resends = new Resends();
-    private final List<Answers> answers = new ArrayList<>();
+    private List<Answers> answers = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private long answered;
     private long retried;
@@ -50,14 +52,18 @@ final class BankLoad {
         return System.nanoTime() - startNanos;
     }
 
-    void offerDue() {
-        long nowNanos = nowNanos();
+    /// Most of a thousand banks have nothing due in most ticks, and those cost no lock.
+    void offerDue(long nowNanos) {
         door.tend();
+        if (nowNanos >= nextDueNanos || hasResent) sendDue(nowNanos);
+        if (pace.readsPerTransfer() > 0) readDue();
+    }
+
+    private void sendDue(long nowNanos) {
         for (Run next; door.isFree() && (next = takeDue(nowNanos)) != null; ) {
             var reply = new Reply(this, next.firstSequence(), next.count(), next.followsOpenAttempt());
             door.send(traffic, next.firstSequence(), next.count(), reply);
         }
-        if (pace.readsPerTransfer() > 0) readDue();
     }
 
     /// New transfers wait behind those that are sent again, unless refusals are final and the load must stay open.
@@ -75,6 +81,7 @@ final class BankLoad {
         int count = 0;
         while (count < limit && traffic.dueNanos(index, nextSequence + count) <= nowNanos) count++;
         nextSequence += count;
+        nextDueNanos = nextSequence < traffic.count(index) ? traffic.dueNanos(index, nextSequence) : Long.MAX_VALUE;
         return count == 0 ? null : new Run(nextSequence - count, count, false);
     }
 
@@ -112,6 +119,7 @@ final class BankLoad {
         for (Answers run : runs) {
             if (run.code() == Reply.PENDING || (run.code() == Answers.REFUSED && pace.retryRefused())) {
                 resends.add(run);
+                hasResent = true;
                 retried += run.count();
             } else {
                 resends.ended(run);
@@ -139,7 +147,23 @@ final class BankLoad {
         return answered;
     }
 
-    synchronized Transcript transcript() {
-        return new Transcript(List.copyOf(answers), List.of(), List.copyOf(readings), retried, failedReads, nowNanos());
+    /// Those that have come since the last call.
+    synchronized List<Answers> takeAnswers() {
+        if (answers.isEmpty()) return List.of();
+        List<Answers> taken = answers;
+        answers = new ArrayList<>();
+        return taken;
+    }
+
+    synchronized List<Reading> readings() {
+        return List.copyOf(readings);
+    }
+
+    synchronized long retried() {
+        return retried;
+    }
+
+    synchronized long failedReads() {
+        return failedReads;
     }
 }

@@ -1,50 +1,101 @@
 package meridian.testkit.load.drive;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
+import meridian.cli.Progress;
 import meridian.client.Answer;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
+import meridian.testkit.load.traffic.Transcript.Revision;
 
-/// After a run, sends the first transfer of each stretch of early answers again, and waits for its COMMIT certificate.
-/// That pins every stretch to its final place, and the checker's replay covers the outcomes within it.
+/// After a run, sends the first and the last transfer of each stretch of early answers again, and waits for their
+/// COMMIT certificates. That pins every stretch to its final place, and the checker's replay covers the outcomes within
+/// it. Many banks are asked at once.
 public final class Confirmation {
-    private static final int PER_REQUEST = 5000;
+    private static final int PER_REQUEST = 1000;
 
-    private Confirmation() {}
+    /// Within what one gateway queues, even if all are its own.
+    private static final int REQUESTS_AT_ONCE = 32;
 
-    /// The transcript with its final answers. A bank whose gateway does not give them is left at that.
-    public static Transcript of(Transcript run, Traffic traffic, Map<Integer, Door> doors) {
-        var finals = new ArrayList<Answers>();
-        run.answers().stream()
-                .filter(answers -> answers.basis().isEarly())
-                .collect(groupingBy(Answers::bank))
-                .forEach((bank, early) -> confirm(early, traffic, requireNonNull(doors.get(bank)), finals));
-        return run.withFinals(finals);
+    private record Request(int bank, List<Answers> early, CompletableFuture<List<Answer>> coming) {}
+
+    private final Traffic traffic;
+    private final Map<Integer, Door> doors;
+    private final Map<Integer, List<Answers>> gathering = new TreeMap<>();
+    private final Queue<Request> underWay = new ArrayDeque<>();
+    private final BitSet givenUp = new BitSet();
+    private final List<Revision> revisions = new ArrayList<>();
+    private final Progress progress = new Progress();
+    private long unconfirmed;
+
+    private Confirmation(Traffic traffic, Map<Integer, Door> doors) {
+        this.traffic = traffic;
+        this.doors = doors;
     }
 
-    private static void confirm(List<Answers> early, Traffic traffic, Door door, List<Answers> finals) {
-        for (List<Answers> some :
-                early.stream().gather(Gatherers.windowFixed(PER_REQUEST)).toList()) {
-            var coming = new CompletableFuture<List<Answer>>();
-            door.confirm(traffic, some.stream().map(Answers::firstSequence).toList(), coming::complete);
-            List<Answer> got = coming.join();
-            if (got.size() < some.size()
-                    || got.stream().anyMatch(answer -> answer.status().isOpen())) return;
-            for (int i = 0; i < some.size(); i++) finals.add(finalOf(some.get(i), got.get(i)));
+    /// The transcript with what the final answers changed. A bank whose gateway does not give them is left at that.
+    public static Transcript of(Transcript run, Traffic traffic, Map<Integer, Door> doors) {
+        var all = new Confirmation(traffic, doors);
+        run.answers().forEach(all::gather);
+        all.gathering.forEach(all::ask);
+        while (!all.underWay.isEmpty()) all.takeOldest();
+        return new Transcript(
+                run.answers(),
+                all.revisions,
+                all.unconfirmed,
+                run.readings(),
+                run.feeds(),
+                run.retried(),
+                run.failedReads());
+    }
+
+    private void gather(Answers stretch) {
+        if (!stretch.basis().isEarly()) return;
+        List<Answers> ends = gathering.computeIfAbsent(stretch.bank(), _ -> new ArrayList<>());
+        ends.add(stretch.at(0));
+        if (stretch.count() > 1) ends.add(stretch.at(stretch.count() - 1));
+        if (ends.size() < PER_REQUEST) return;
+        gathering.remove(stretch.bank());
+        ask(stretch.bank(), ends);
+        progress.report(() -> "confirming the early answers at height " + stretch.height());
+    }
+
+    private void ask(int bank, List<Answers> early) {
+        if (underWay.size() == REQUESTS_AT_ONCE) takeOldest();
+        var request = new Request(bank, early, new CompletableFuture<>());
+        underWay.add(request);
+        List<Integer> sequences = early.stream().map(Answers::firstSequence).toList();
+        if (givenUp.get(bank)) request.coming.complete(List.of());
+        else requireNonNull(doors.get(bank)).confirm(traffic, sequences, request.coming::complete);
+    }
+
+    private void takeOldest() {
+        Request request = underWay.remove();
+        List<Answer> got = request.coming.join();
+        for (int i = 0; i < request.early.size(); i++) {
+            if (i < got.size() && !got.get(i).status().isOpen()) {
+                compare(request.early.get(i), got.get(i));
+            } else {
+                givenUp.set(request.bank);
+                unconfirmed++;
+            }
         }
     }
 
-    private static Answers finalOf(Answers early, Answer answer) {
+    private void compare(Answers early, Answer answer) {
         int code = Reply.codeOf(answer.status(), answer.reason());
-        return new Answers(
+        var later = new Answers(
                 early.bank(), early.firstSequence(), 1, code, answer.height(), answer.index(), answer.basis(), 0);
+        var revision = new Revision(early, later);
+        if (!revision.changesNothing()) revisions.add(revision);
     }
 }

@@ -1,8 +1,10 @@
 package meridian.testkit.load.drive;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.Answer;
+import meridian.client.Feed;
 import meridian.testkit.load.traffic.Traffic;
 
 /// One bank's way into the ledger. One thread calls it, and no call blocks.
@@ -19,6 +21,9 @@ public interface Door {
 
     /// Asks for a proven balance. Some thread later calls one of the listener's methods.
     void read(long account, long minHeight, BalanceListener listener);
+
+    /// The page of the bank's feed from this height on. A second thread may call this, and [#isFree].
+    CompletableFuture<Feed> feed(long fromHeight);
 
     /// Called every fraction of a millisecond, for what a door must do by itself.
     default void tend() {}

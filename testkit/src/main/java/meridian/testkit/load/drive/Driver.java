@@ -9,7 +9,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import meridian.testkit.load.traffic.AnswerLog;
+import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
 
@@ -41,7 +44,11 @@ public final class Driver {
     }
 
     /// Returns once every transfer has an answer, or the time to wait for them is up.
-    public Transcript run(Watcher watcher) throws InterruptedException, ExecutionException {
+    ///
+    /// @param timed hears of each answer with its time, on the calling thread
+    public Transcript run(Consumer<Answers> timed, Watcher watcher) throws InterruptedException, ExecutionException {
+        var log = new AnswerLog();
+        Consumer<Answers> keep = timed.andThen(log::add);
         int threads = Math.clamp((long) Math.ceil(total * 1e9 / pace.endNanos() / RATE_PER_THREAD), 1, banks.size());
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().name("load-", 1).factory())) {
@@ -49,13 +56,28 @@ public final class Driver {
                     .<Future<?>>mapToObj(first -> pool.submit(() -> offer(first, threads)))
                     .toList();
             try {
-                while (!isDone(watcher) && workers.stream().noneMatch(Future::isDone)) Thread.sleep(POLL);
+                while (!isDone(watcher) && workers.stream().noneMatch(Future::isDone)) {
+                    collect(keep);
+                    Thread.sleep(POLL);
+                }
             } finally {
                 isOver = true;
             }
             for (Future<?> worker : workers) worker.get();
         }
-        return Transcript.merge(banks.stream().map(BankLoad::transcript).toList());
+        collect(keep);
+        return new Transcript(
+                log,
+                List.of(),
+                0,
+                banks.stream().flatMap(bank -> bank.readings().stream()).toList(),
+                List.of(),
+                banks.stream().mapToLong(BankLoad::retried).sum(),
+                banks.stream().mapToLong(BankLoad::failedReads).sum());
+    }
+
+    private void collect(Consumer<Answers> keep) {
+        banks.forEach(bank -> bank.takeAnswers().forEach(keep));
     }
 
     private boolean isDone(Watcher watcher) {
@@ -68,7 +90,7 @@ public final class Driver {
     private void offer(int firstBank, int stride) {
         while (!isOver) {
             long tickNanos = System.nanoTime();
-            for (int i = firstBank; i < banks.size(); i += stride) banks.get(i).offerDue();
+            for (int i = firstBank; i < banks.size(); i += stride) banks.get(i).offerDue(tickNanos - startNanos);
             LockSupport.parkNanos(tickNanos + TICK_NANOS - System.nanoTime());
         }
     }

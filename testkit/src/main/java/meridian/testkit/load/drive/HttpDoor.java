@@ -5,9 +5,11 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.client.Feed;
 import meridian.client.Reasons;
 import meridian.testkit.load.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,11 @@ final class HttpDoor implements Door {
     public void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener) {
         var transfers = sequences.stream().map(sequence -> new HttpGateway.Transfers(traffic, sequence, 1));
         current().pay(transfers.toList(), Await.COMMIT, listener);
+    }
+
+    @Override
+    public CompletableFuture<Feed> feed(long fromHeight) {
+        return current().feed(fromHeight);
     }
 
     @Override

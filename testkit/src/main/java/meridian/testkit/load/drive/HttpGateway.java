@@ -13,17 +13,20 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.client.Await;
+import meridian.client.Feed;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.gateway.json.OutcomeJson;
@@ -55,6 +58,7 @@ final class HttpGateway {
     private final String authorization;
     private final TransferFields transfer = new TransferFields();
     private final StringBuilder body = new StringBuilder();
+    private volatile long restarts;
 
     HttpGateway(IoThreads threads, Entry gateway, @Nullable SslContext tls, int maxConnections, Spellings spellings) {
         URI url = URI.create(gateway.url());
@@ -122,6 +126,22 @@ final class HttpGateway {
             JsonNode json = Json.parse(ByteBufUtil.getBytes(response.content()));
             long balance = Amount.parseBalance(Json.text(json, "balance"), spellings.decimals());
             listener.answered(balance, Json.integer(json, "height"));
+        });
+    }
+
+    /// It learns the number of restart ceremonies from the first answer, which is a refusal if there have been any.
+    CompletableFuture<Feed> feed(long fromHeight) {
+        var page = new CompletableFuture<byte[]>();
+        String path = "/v1/feed?own_floor=true&from_height=" + fromHeight + "&restarts=" + restarts;
+        connections.send(request(HttpMethod.GET, path, ""), response -> {
+            if (response == null) page.completeExceptionally(new IOException("no answer"));
+            else page.complete(ByteBufUtil.getBytes(response.content()));
+        });
+        // A long page must not hold up the answers that share its socket thread.
+        return page.thenApplyAsync(bytes -> {
+            JsonNode json = Json.parse(bytes);
+            restarts = Json.integer(json, "restarts");
+            return new FeedJson(spellings).read(json);
         });
     }
 

@@ -2,11 +2,13 @@ package meridian.testkit.load.drive;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
+import meridian.client.Feed;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.OperationsBuilder;
@@ -60,6 +62,11 @@ final class SdkDoor implements Door {
             reply.add(answers.status(i), answers.reason(i), answers.height(i), answers.index(i), answers.basis(i));
         }
         reply.close();
+    }
+
+    @Override
+    public CompletableFuture<Feed> feed(long fromHeight) {
+        return gateway.withOwnFloor().feed(fromHeight, 0, Feed.PRESENT, 0, TIMEOUT);
     }
 
     @Override

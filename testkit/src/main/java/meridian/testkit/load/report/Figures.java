@@ -1,24 +1,40 @@
 package meridian.testkit.load.report;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Basis;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Reading;
 import meridian.testkit.load.traffic.Traffic;
-import meridian.testkit.load.traffic.Transcript;
 
-/// The waits of a run's measured period: in all, by bank and over time.
-public final class Figures {
+/// The waits of a run's measured period: in all, by bank and over time. Each host counts its own as the answers come,
+/// and one adds them up.
+public final class Figures implements Writable {
+    /// With fewer transfers a bank's p99 is one of its ten longest waits, so such banks are judged together.
+    public static final int JUDGED_ALONE_FROM = 1000;
+
+    /// Stands for those banks in place of an index.
+    public static final int SMALL_BANKS = -1;
+
     private final Traffic traffic;
     private final Period period;
     private final Waits all = new Waits(3);
     private final Waits reads = new Waits(3);
+    private final Waits credits = new Waits(3);
     private final List<Waits> banks;
     private final List<Waits> timeline;
-    private final List<List<Waits>> banksByStep;
+    private final List<BitSet> answered;
+    private final WorstBanks worstBanks;
     private final long[] certifiedByStep;
     private final long[] byBasis = new long[Basis.values().length];
     private long declined;
@@ -26,43 +42,35 @@ public final class Figures {
     private long unfinishedInWarmup;
     private long lastAnswerNanos;
 
-    public Figures(Traffic traffic, Transcript transcript, Period period) {
+    public Figures(Traffic traffic, Period period) {
         this.traffic = traffic;
         this.period = period;
         banks = Stream.generate(() -> new Waits(3)).limit(traffic.banks()).toList();
+        answered = Stream.generate(BitSet::new).limit(traffic.banks()).toList();
         timeline = Stream.generate(() -> new Waits(2)).limit(period.steps()).toList();
-        banksByStep = Stream.generate(() ->
-                        Stream.generate(Waits::packed).limit(traffic.banks()).toList())
-                .limit(period.steps())
-                .toList();
+        worstBanks = new WorstBanks(traffic, period);
         certifiedByStep = new long[period.steps()];
-        transcript.answers().forEach(this::add);
-        BitSet[] answered = transcript.answered(traffic.banks());
-        for (int bank = 0; bank < traffic.banks(); bank++) addUnfinished(bank, answered[bank], transcript.endNanos());
-        banks.forEach(all::addAll);
-        for (Reading reading : transcript.readings()) {
-            if (period.contains(reading.dueNanos())) reads.addFinished(reading.answeredNanos() - reading.dueNanos());
-        }
     }
 
-    private void add(Answers answers) {
+    public void add(Answers answers) {
+        int bank = answers.bank();
+        answered.get(bank).set(answers.firstSequence(), answers.firstSequence() + answers.count());
         if (answers.isCertified() && period.contains(answers.answeredNanos())) {
             certifiedByStep[period.stepOf(answers.answeredNanos())] += answers.count();
         }
-        Waits bank = banks.get(answers.bank());
         for (int i = 0; i < answers.count(); i++) {
-            long dueNanos = traffic.dueNanos(answers.bank(), answers.firstSequence() + i);
+            long dueNanos = traffic.dueNanos(bank, answers.firstSequence() + i);
             if (!period.contains(dueNanos)) continue;
-            Waits step = timeline.get(period.stepOf(dueNanos));
+            int step = period.stepOf(dueNanos);
+            long waitNanos =
+                    answers.isCertified() ? Math.max(0, answers.answeredNanos() - dueNanos) : WorstBanks.NO_WAIT;
+            worstBanks.add(bank, step, waitNanos);
             if (answers.code() == Answers.REJECTED) {
                 rejected++;
             } else if (answers.code() == Answers.REFUSED) {
-                bank.addRefused();
-                step.addRefused();
+                count(bank, step, Waits::addRefused);
             } else {
-                bank.addFinished(answers.answeredNanos() - dueNanos);
-                step.addFinished(answers.answeredNanos() - dueNanos);
-                waitsOf(answers.bank(), dueNanos).addFinished(answers.answeredNanos() - dueNanos);
+                count(bank, step, waits -> waits.addFinished(waitNanos));
                 byBasis[answers.basis().ordinal()]++;
                 if (answers.code() != Outcome.APPLIED.code()) declined++;
                 lastAnswerNanos = Math.max(lastAnswerNanos, answers.answeredNanos());
@@ -70,19 +78,57 @@ public final class Figures {
         }
     }
 
-    private void addUnfinished(int bank, BitSet answered, long endNanos) {
-        for (int i = answered.nextClearBit(0); i < traffic.count(bank); i = answered.nextClearBit(i + 1)) {
-            long dueNanos = traffic.dueNanos(bank, i);
-            if (dueNanos < period.startNanos()) unfinishedInWarmup++;
-            if (!period.contains(dueNanos)) continue;
-            banks.get(bank).addUnfinished(endNanos - dueNanos);
-            timeline.get(period.stepOf(dueNanos)).addUnfinished(endNanos - dueNanos);
-            waitsOf(bank, dueNanos).addUnfinished(endNanos - dueNanos);
+    public void add(Reading reading) {
+        if (period.contains(reading.dueNanos())) reads.addFinished(reading.answeredNanos() - reading.dueNanos());
+    }
+
+    /// The payee's bank has seen a transfer in its feed.
+    public void addCredit(long dueNanos, long seenNanos) {
+        if (period.contains(dueNanos)) credits.addFinished(seenNanos - dueNanos);
+    }
+
+    /// Counts every transfer of these banks that has no answer as unfinished.
+    public void giveUp(Collection<Integer> ownBanks, long endNanos) {
+        for (int bank : ownBanks) {
+            BitSet done = answered.get(bank);
+            for (int i = done.nextClearBit(0); i < traffic.count(bank); i = done.nextClearBit(i + 1)) {
+                long dueNanos = traffic.dueNanos(bank, i);
+                if (dueNanos < period.startNanos()) unfinishedInWarmup++;
+                if (!period.contains(dueNanos)) continue;
+                count(bank, period.stepOf(dueNanos), waits -> waits.addUnfinished(endNanos - dueNanos));
+                worstBanks.add(bank, period.stepOf(dueNanos), endNanos - dueNanos);
+            }
         }
     }
 
-    private Waits waitsOf(int bank, long dueNanos) {
-        return banksByStep.get(period.stepOf(dueNanos)).get(bank);
+    private void count(int bank, int step, Consumer<Waits> action) {
+        action.accept(all);
+        action.accept(banks.get(bank));
+        action.accept(timeline.get(step));
+    }
+
+    /// Adds what another host of the run wrote.
+    public void addAll(Reader other) {
+        everyWaits().forEach(waits -> waits.addAll(other));
+        worstBanks.addAll(other);
+        for (long[] sums : List.of(certifiedByStep, byBasis)) Arrays.setAll(sums, i -> sums[i] + other.u64());
+        declined += other.u64();
+        rejected += other.u64();
+        unfinishedInWarmup += other.u64();
+        lastAnswerNanos = Math.max(lastAnswerNanos, other.u64());
+    }
+
+    @Override
+    public void write(Writer out) {
+        everyWaits().forEach(out::put);
+        out.put(worstBanks);
+        for (long[] sums : List.of(certifiedByStep, byBasis))
+            Arrays.stream(sums).forEach(out::u64);
+        out.u64(declined).u64(rejected).u64(unfinishedInWarmup).u64(lastAnswerNanos);
+    }
+
+    private Stream<Waits> everyWaits() {
+        return Stream.of(List.of(all, reads, credits), banks, timeline).flatMap(List::stream);
     }
 
     public Period period() {
@@ -97,6 +143,11 @@ public final class Figures {
         return reads;
     }
 
+    /// From when each transfer was due until the payee's bank had read it in its feed.
+    public Waits credits() {
+        return credits;
+    }
+
     /// By bank index.
     public List<Waits> banks() {
         return banks;
@@ -109,10 +160,7 @@ public final class Figures {
 
     /// The highest p99 that any one bank saw, of the transfers that were due in that step.
     public double worstBankP99MsIn(int step) {
-        return banksByStep.get(step).stream()
-                .mapToDouble(waits -> waits.percentileMs(99))
-                .max()
-                .orElse(0);
+        return worstBanks.p99MsIn(step);
     }
 
     /// Of the transfers whose certificates arrived in that step.
@@ -146,12 +194,31 @@ public final class Figures {
         return unfinishedInWarmup;
     }
 
-    /// The index of the bank with the highest p99.
+    /// The waits of a bank, or of [#SMALL_BANKS].
+    public Waits waitsOf(int bank) {
+        if (bank != SMALL_BANKS) return banks.get(bank);
+        var together = new Waits(3);
+        smallBanks().forEach(together::addAll);
+        return together;
+    }
+
+    List<Waits> smallBanks() {
+        return banks.stream().filter(Figures::isSmall).toList();
+    }
+
+    /// A bank that was starved never hides among others.
+    private static boolean isSmall(Waits bank) {
+        return bank.offered() > 0 && bank.offered() < JUDGED_ALONE_FROM && bank.unfinished() == 0;
+    }
+
+    /// The index of the bank with the highest p99, or [#SMALL_BANKS] if there are several and theirs is.
     public int worstBank() {
-        int worst = 0;
-        for (int bank = 1; bank < banks.size(); bank++) {
-            if (banks.get(bank).percentileMs(99) > banks.get(worst).percentileMs(99)) worst = bank;
-        }
-        return worst;
+        boolean isPooled = smallBanks().size() > 1;
+        return IntStream.range(isPooled ? SMALL_BANKS : 0, banks.size())
+                .filter(bank -> !isPooled || bank == SMALL_BANKS || !isSmall(banks.get(bank)))
+                .mapToObj(bank -> Map.entry(bank, waitsOf(bank).percentileMs(99)))
+                .max(Map.Entry.comparingByValue())
+                .orElseThrow()
+                .getKey();
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import meridian.client.Basis;
 import meridian.protocol.json.Json;
 import meridian.testkit.load.check.Findings;
+import meridian.testkit.load.traffic.FeedRead;
 import meridian.testkit.load.traffic.Transcript;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -28,12 +29,11 @@ public final class Report {
     /// Takes the banks' names by index.
     public static ObjectNode of(Figures figures, Transcript transcript, List<String> banks) {
         Waits all = figures.all();
+        int worst = figures.worstBank();
         ObjectNode json = empty().put("offered", rounded(figures.offeredPerSecond()))
                 .put("certified_per_second", rounded(figures.certifiedPerSecond()))
-                .put(
-                        "worst_bank_p99_ms",
-                        figures.banks().get(figures.worstBank()).percentileMs(99))
-                .put("worst_bank", banks.get(figures.worstBank()))
+                .put("worst_bank_p99_ms", figures.waitsOf(worst).percentileMs(99))
+                .put("worst_bank", worst == Figures.SMALL_BANKS ? "small banks" : banks.get(worst))
                 .put("mean_ms", all.meanMs())
                 .put("p999_ms", all.percentileMs(99.9))
                 .put("seconds", figures.period().seconds())
@@ -46,10 +46,10 @@ public final class Report {
         ObjectNode certificates = json.putObject("certificates");
         for (Basis basis : List.of(Basis.VOTED, Basis.LOCKED, Basis.COMMIT))
             certificates.put(basis.label(), figures.restingOn(basis));
-        long stretches = transcript.answers().stream()
-                .filter(run -> run.basis().isEarly())
-                .count();
-        certificates.put("early_unconfirmed", stretches - transcript.finals().size());
+        certificates.put("early_unconfirmed", transcript.unconfirmed());
+        putWaits(
+                json.putObject("small_banks").put("banks", figures.smallBanks().size()),
+                figures.waitsOf(Figures.SMALL_BANKS));
         if (figures.reads().offered() + transcript.failedReads() > 0) {
             putWaits(json.putObject("reads"), figures.reads())
                     .put(
@@ -66,6 +66,24 @@ public final class Report {
         }
         putTimeline(json.putArray("timeline"), figures);
         return json;
+    }
+
+    /// Adds what the banks read of their feeds, and returns how many did not reach the run's last height.
+    public static long addFeeds(ObjectNode json, List<FeedRead> feeds, Waits credits, long lastHeight) {
+        if (feeds.isEmpty()) return 0;
+        long behind =
+                feeds.stream().filter(feed -> feed.throughHeight() < lastHeight).count();
+        json.putObject("feeds")
+                .put("entries", feeds.stream().mapToLong(FeedRead::entries).sum())
+                .put("pages", feeds.stream().mapToLong(FeedRead::pages).sum())
+                .put(
+                        "failed_pages",
+                        feeds.stream().mapToLong(FeedRead::failedPages).sum())
+                .put("behind", behind)
+                .put("p50_ms", credits.percentileMs(50))
+                .put("p99_ms", credits.percentileMs(99))
+                .put("max_ms", credits.maxMs());
+        return behind;
     }
 
     public static void addFindings(ObjectNode json, Findings findings) {
@@ -115,7 +133,7 @@ public final class Report {
                 json.path("max_ms"));
         JsonNode certificates = json.path("certificates");
         out.printf(
-                "Answers by certificate: %,d voted, %,d locked, %,d commit; %,d early stretches not seen committed%n",
+                "Answers by certificate: %,d voted, %,d locked, %,d commit; %,d early answers not seen committed%n",
                 certificates.path("voted").asLong(0),
                 certificates.path("locked").asLong(0),
                 certificates.path("commit").asLong(0),
@@ -126,6 +144,16 @@ public final class Report {
             out.printf(
                     "Reads: %,.0f/s, p99 %s ms, %s failed%n",
                     reads.path("per_second").asDouble(), reads.path("p99_ms"), reads.path("failed"));
+        }
+        JsonNode feeds = json.path("feeds");
+        if (feeds.isObject()) {
+            out.printf(
+                    "Feeds: %,d entries in %,d pages; a credit was seen after p50 %s ms, p99 %s ms; %s banks ended behind%n",
+                    feeds.path("entries").asLong(),
+                    feeds.path("pages").asLong(),
+                    feeds.path("p50_ms"),
+                    feeds.path("p99_ms"),
+                    feeds.path("behind"));
         }
         out.printf(
                 "Unfinished %s, refused %s, sent again %s, wrong %s%n",

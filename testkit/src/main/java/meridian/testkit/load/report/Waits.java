@@ -1,26 +1,19 @@
 package meridian.testkit.load.report;
 
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedHistogram;
 
 /// The waits of a group of requests, each from when it was due to when its answer was verified.
-public final class Waits {
+public final class Waits implements Writable {
     private final Histogram micros;
     private long maxNanos;
     private long unfinished;
     private long refused;
 
     Waits(int significantDigits) {
-        this(new Histogram(significantDigits));
-    }
-
-    private Waits(Histogram micros) {
-        this.micros = micros;
-    }
-
-    /// Slower to add to, and small enough to have one for each bank in each step.
-    static Waits packed() {
-        return new Waits(new PackedHistogram(2));
+        micros = new Histogram(significantDigits);
     }
 
     void addFinished(long waitNanos) {
@@ -43,6 +36,20 @@ public final class Waits {
         maxNanos = Math.max(maxNanos, other.maxNanos);
         unfinished += other.unfinished;
         refused += other.refused;
+    }
+
+    void addAll(Reader other) {
+        for (long count; (count = other.u64()) > 0; ) micros.recordValueWithCount(other.u64(), count);
+        maxNanos = Math.max(maxNanos, other.u64());
+        unfinished += other.u64();
+        refused += other.u64();
+    }
+
+    @Override
+    public void write(Writer out) {
+        for (var each : micros.recordedValues())
+            out.u64(each.getCountAtValueIteratedTo()).u64(each.getValueIteratedTo());
+        out.u64(0).u64(maxNanos).u64(unfinished).u64(refused);
     }
 
     public long offered() {
@@ -73,7 +80,7 @@ public final class Waits {
         return roundedMs(maxNanos);
     }
 
-    private static double roundedMs(long nanos) {
+    static double roundedMs(long nanos) {
         return Math.round(nanos / 1e4) / 100.0;
     }
 }

@@ -27,6 +27,23 @@ public record Answers(
         return code >= 0;
     }
 
+    /// The answer to one of them, counted from 0.
+    public Answers at(int offset) {
+        return new Answers(bank, firstSequence + offset, 1, code, height, firstIndex + offset, basis, answeredNanos);
+    }
+
+    boolean continues(Answers earlier) {
+        return firstSequence == earlier.firstSequence + earlier.count
+                && code == earlier.code
+                && basis == earlier.basis
+                && height == earlier.height
+                && (!isCertified() || firstIndex == earlier.firstIndex + earlier.count);
+    }
+
+    Answers extendedBy(int more) {
+        return new Answers(bank, firstSequence, count + more, code, height, firstIndex, basis, answeredNanos);
+    }
+
     public static Answers read(Reader in) {
         return new Answers(
                 in.u16(), in.u32(), in.u32(), (byte) in.u8(), in.u64(), in.u32(), in.oneOf(Basis.values()), in.u64());

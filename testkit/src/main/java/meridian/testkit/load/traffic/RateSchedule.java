@@ -55,6 +55,11 @@ public final class RateSchedule {
     /// A warm-up that climbs to the pattern's mean rate in its first half, and then the pattern, repeated or cut to
     /// fill `seconds`. The climb keeps code that is not yet compiled from building a backlog.
     public static RateSchedule of(double warmupSeconds, List<Step> pattern, double seconds) {
+        return of(warmupSeconds, List.of(), pattern, seconds);
+    }
+
+    /// The same, with a lull between the warm-up and the pattern.
+    public static RateSchedule of(double warmupSeconds, List<Step> lull, List<Step> pattern, double seconds) {
         var steps = new ArrayList<Step>();
         if (warmupSeconds > 0) {
             double rate = new RateSchedule(pattern).meanRate();
@@ -63,6 +68,7 @@ public final class RateSchedule {
             }
             steps.add(new Step(rate, warmupSeconds / 2));
         }
+        steps.addAll(lull);
         double left = seconds;
         for (int i = 0; left >= 0.001; i++) {
             Step step = pattern.get(i % pattern.size());

@@ -1,5 +1,7 @@
 package meridian.testkit.load.traffic;
 
+import meridian.cli.layout.BankShares;
+
 /// Who pays whom. Shares are from 0 to 1, and 0 switches a feature off.
 ///
 /// @param skew the Zipf exponent for accounts within a bank, from 0 (uniform) up to but excluding 1
@@ -9,16 +11,17 @@ package meridian.testkit.load.traffic;
 /// @param hotPayeeShare of all transfers, those to one account
 /// @param tinyBankRate how many a second the last bank sends
 public record Shape(
+        BankShares banks,
         double skew,
         double declineShare,
         double dominantBankShare,
         double hotPayerShare,
         double hotPayeeShare,
         double tinyBankRate) {
-    public static final Shape USUAL = new Shape(0.99, 0.01, 0, 0, 0, 0);
+    public static final Shape USUAL = new Shape(BankShares.RANK, 0.99, 0.01, 0, 0, 0, 0);
 
     /// Traffic that moves no money.
-    public static final Shape ALL_DECLINED = new Shape(0.99, 1, 0, 0, 0, 0);
+    public static final Shape ALL_DECLINED = new Shape(BankShares.RANK, 0.99, 1, 0, 0, 0, 0);
 
     public Shape {
         for (double share : new double[] {declineShare, dominantBankShare, hotPayerShare, hotPayeeShare}) {

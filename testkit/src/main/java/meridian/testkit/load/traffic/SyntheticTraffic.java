@@ -3,12 +3,12 @@ package meridian.testkit.load.traffic;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/// Made-up transfers: bank sizes fall as 1/rank, accounts follow Zipf's law, and some transfers must be declined.
+/// Made-up transfers: banks differ in size, accounts follow Zipf's law, and some transfers must be declined.
 /// Each is a pure function of the seed, its bank and its sequence number.
 public final class SyntheticTraffic implements Traffic {
     private static final long MAX_AMOUNT = 10_000;
     private static final long UNAFFORDABLE = Long.MAX_VALUE / 2;
-    private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
+    static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
 
     /// The independent random numbers that each transfer has.
     private enum Draw {
@@ -65,9 +65,9 @@ public final class SyntheticTraffic implements Traffic {
         if (end < funded.length) shares[funded[end]] = shape.tinyBankRate() / schedule.meanRate();
         double rest = 1 - Arrays.stream(shares).sum();
         if (!(rest >= 0)) throw new IllegalArgumentException("the dominant and the tiny bank send more than the rate");
-        double weights =
-                IntStream.range(first, end).mapToDouble(i -> 1.0 / (i + 1)).sum();
-        for (int i = first; i < end; i++) shares[funded[i]] = rest / (i + 1) / weights;
+        double[] weights = shape.banks().weights(funded.length);
+        double sum = Arrays.stream(weights, first, end).sum();
+        for (int i = first; i < end; i++) shares[funded[i]] = rest * weights[i] / sum;
         return shares;
     }
 
@@ -108,7 +108,11 @@ public final class SyntheticTraffic implements Traffic {
         }
         double point = draw(bank, sequence, Draw.PAYEE_BANK);
         int payeeBank = 0;
-        while (payeeBank < funded[funded.length - 1] && sharesUpTo[payeeBank] <= point) payeeBank++;
+        for (int last = funded[funded.length - 1]; payeeBank < last; ) {
+            int middle = (payeeBank + last) >>> 1;
+            if (sharesUpTo[middle] <= point) payeeBank = middle + 1;
+            else last = middle;
+        }
         return accounts.keyOf(payeeBank, popularity[payeeBank].ordinal(draw(bank, sequence, Draw.PAYEE)));
     }
 
