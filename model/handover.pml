@@ -53,8 +53,8 @@
 #endif
 #define KEYS (MEMBERS + 1) /* the last belongs to a liar who never has a seat */
 #define SEATED(member, epoch) HAS(SEATS(epoch), member)
-/* Without the rule, a certificate is counted by the size of the other committee. */
-#define QUORUM(epoch) (2 * FAULTS((KEPT(QUORUM_OF_ITS_EPOCH) -> epoch : 1 - epoch)) + 1)
+/* Without the rule, a certificate is counted by the smaller committee, be that the founding one or the newest. */
+#define QUORUM(epoch) (2 * (KEPT(QUORUM_OF_ITS_EPOCH) -> FAULTS(epoch) : 1) + 1)
 /* The height at which the earlier release stops. Without the rule the epoch ends just below it. */
 #define FIRST_UNKNOWN (KEPT(END_WHERE_EARLIER_STOPS) -> last : last + 1)
 #define AT(epoch, height) ((epoch) * (HEIGHTS + 1) + (height))

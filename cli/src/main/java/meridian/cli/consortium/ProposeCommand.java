@@ -110,6 +110,15 @@ public final class ProposeCommand extends CommandGroup {
         draft.write(new Change.LocateNode(node, Location.parse(location)));
     }
 
+    @Command(
+            description = "Grow or shrink the committee, once enough nodes are ready. Its present size calls that off.")
+    void seats(
+            @Mixin Draft draft,
+            @Parameters(paramLabel = "COUNT", description = "4, 7, 10, 13 and so on, up to 61.") int seats)
+            throws IOException, InterruptedException {
+        draft.write(new Change.Resize(seats));
+    }
+
     @Command(description = "Change a parameter. 'meridian roster parameters' lists them.")
     void set(
             @Mixin Draft draft,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.roster.Node;
@@ -14,7 +15,6 @@ import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.follower.FollowerStatus;
 import meridian.replica.liveness.PeerHealth;
 import meridian.replica.membership.Membership;
-import meridian.replica.membership.Move;
 import meridian.replica.membership.SeatReport;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
@@ -61,23 +61,14 @@ public record Observation(
         return executed.epoch() > certifiedCommittee.epoch() ? certifiedCommittee : executed;
     }
 
-    /// A swap that has begun and has no handover yet.
+    /// A change of seats that has begun and has no handover yet.
     @Nullable
-    Move swapUnderWay() {
+    Reseating swapUnderWay() {
         Committee next = roster().committee();
         if (next.epoch() < certifiedCommittee.epoch()) return null;
         if (next.epoch() == certifiedCommittee.epoch()) return ordering.interruptedSwap();
-        String leaving = seatedOnlyIn(certifiedCommittee, next);
-        String joining = seatedOnlyIn(next, certifiedCommittee);
-        return leaving == null || joining == null ? null : new Move(leaving, joining);
-    }
-
-    private static @Nullable String seatedOnlyIn(Committee one, Committee other) {
-        return one.members().stream()
-                .map(Member::name)
-                .filter(member -> other.seatOf(member) == Committee.NO_SEAT)
-                .findFirst()
-                .orElse(null);
+        Reseating seats = Reseating.between(certifiedCommittee, next);
+        return seats.isEmpty() ? null : seats;
     }
 
     /// The members that this node does not hear from. If it votes, that includes those that are up and do not vote.

@@ -4,13 +4,13 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.function.Predicate;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.roster.Node;
 import meridian.replica.catchup.CatchupStatus;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.FollowerStatus;
-import meridian.replica.membership.Move;
 import meridian.replica.seat.OrderingReport;
 import org.jspecify.annotations.Nullable;
 
@@ -94,22 +94,29 @@ public record Stall(String reason, String detail, List<String> call) {
 
     /// Inside a swap it takes a quorum of each committee.
     private static String whoEndsTheSwap(List<Member> absent, Observation seen) {
-        Move swap = seen.swapUnderWay();
-        if (swap == null) return "";
+        Reseating seats = seen.swapUnderWay();
+        if (seats == null) return "";
+        if (!seats.keepsSize() || seats.joining().size() != 1) {
+            List<String> next = seats.appliedTo(seen.committee());
+            return "; the seats are changing, so %d of %s must be up as well"
+                    .formatted(Committee.quorumOf(next.size()), String.join(", ", next));
+        }
+        String leaving = seats.leaving().getFirst();
+        String joining = seats.joining().getFirst();
         List<String> staying = absent.stream()
                 .map(Member::name)
-                .filter(name -> !name.equals(swap.leaving()))
+                .filter(name -> !name.equals(leaving))
                 .toList();
         int lacking = staying.size() + 1 - seen.committee().faults();
         return "; %s is taking the seat of %s, so %d of %s must return, or %s if %s and %s are both up"
                 .formatted(
-                        swap.joining(),
-                        swap.leaving(),
+                        joining,
+                        leaving,
                         lacking,
                         String.join(", ", staying),
                         lacking == 1 ? "none" : lacking - 1,
-                        swap.leaving(),
-                        swap.joining());
+                        leaving,
+                        joining);
     }
 
     /// A member answers only on a connection of its own, so a node at the wrong address can call and hears nothing.

@@ -28,7 +28,8 @@ public sealed interface Act extends Writable {
                 .with(6, DatedVotingKey.class, DatedVotingKey::read)
                 .with(7, Standstill.class, in -> new Standstill(Word.readAll(in, Wait::read)))
                 .with(8, Reprieve.class, in -> new Reprieve(Names.read(in), Word.readAll(in, Plea::read)))
-                .with(9, Safeguard.class, in -> new Safeguard(Word.readAll(in, Concern::read)));
+                .with(9, Safeguard.class, in -> new Safeguard(Word.readAll(in, Concern::read)))
+                .with(10, Reseat.class, Reseat::read);
 
         private Encoding() {}
     }
@@ -43,10 +44,36 @@ public sealed interface Act extends Writable {
         return new Bytes(out.toBytes());
     }
 
+    /// An act that changes who sits, on the word of those who will.
+    sealed interface OfSeats extends Act {
+        Reseating seats();
+
+        List<Attestation.Signed> attestations();
+    }
+
+    /// Makes several swaps, or gives the committee the size that the banks have ordered. It ends one epoch.
+    ///
+    /// @param attestations from every newcomer and from members that stay
+    record Reseat(Reseating seats, List<Attestation.Signed> attestations) implements OfSeats {
+        static Reseat read(Reader in) {
+            return new Reseat(Reseating.read(in), in.list(Committee.MAX_SIZE, Attestation.Signed::read));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(seats).list(attestations);
+        }
+    }
+
     /// Gives one seat to a standby, which ends the epoch.
     ///
     /// @param attestations from the standby and from members that stay
-    record Swap(String leaving, String joining, List<Attestation.Signed> attestations) implements Act {
+    record Swap(String leaving, String joining, List<Attestation.Signed> attestations) implements OfSeats {
+        @Override
+        public Reseating seats() {
+            return new Reseating(List.of(leaving), List.of(joining));
+        }
+
         static Swap read(Reader in) {
             return new Swap(Names.read(in), Names.read(in), in.list(Committee.MAX_SIZE, Attestation.Signed::read));
         }

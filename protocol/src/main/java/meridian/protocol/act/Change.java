@@ -5,6 +5,7 @@ import static meridian.protocol.wire.MalformedException.require;
 import java.util.List;
 import java.util.stream.Collectors;
 import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.BankDescription;
@@ -34,6 +35,7 @@ public sealed interface Change extends Writable {
             .with(10, ReplaceNodeKey.class, in -> new ReplaceNodeKey(Names.read(in), ProvenKey.read(in)))
             .with(11, MoveNode.class, in -> new MoveNode(Names.read(in), Address.read(in)))
             .with(12, RestNode.class, in -> new RestNode(Names.read(in), in.bool()))
+            .with(20, Resize.class, in -> new Resize(in.u8()))
             .with(13, LocateNode.class, in -> new LocateNode(Names.read(in), Location.read(in)))
             .with(
                     14,
@@ -165,6 +167,26 @@ public sealed interface Change extends Writable {
         @Override
         public void write(Writer out) {
             out.text(parameter.toString()).u64(value);
+        }
+    }
+
+    /// Orders the members to fill or free seats, from version 3 of the rules. They do so once the next committee is
+    /// ready.
+    record Resize(int seats) implements Change {
+        public Resize {
+            require(
+                    seats % 3 == 1 && seats >= 4 && seats <= Committee.MAX_SIZE,
+                    "the seats must be 3f+1: 4, 7, 10, 13 and so on, up to " + Committee.MAX_SIZE);
+        }
+
+        @Override
+        public String describe() {
+            return "give the committee " + seats + " seats, of which " + seats / 3 + " may fail or lie";
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(seats);
         }
     }
 

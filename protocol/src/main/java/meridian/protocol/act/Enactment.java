@@ -21,7 +21,8 @@ public record Enactment(Moment at, Deed deed) implements Writable {
                 .with(3, Convicted.class, in -> new Convicted(Names.read(in), PublicKey.read(in)))
                 .with(4, Governed.class, in -> new Governed(Proposal.read(in), in.u16()))
                 .with(5, Restarted.class, in -> new Restarted(in.list(Committee.MAX_SIZE, Names::read)))
-                .with(6, Safeguarded.class, _ -> new Safeguarded());
+                .with(6, Safeguarded.class, _ -> new Safeguarded())
+                .with(7, Resized.class, in -> new Resized(in.u8(), Reseating.read(in)));
 
         String describe();
     }
@@ -38,6 +39,20 @@ public record Enactment(Moment at, Deed deed) implements Writable {
         @Override
         public void write(Writer out) {
             out.text(leaving).text(joining).optional(complaint);
+        }
+    }
+
+    public record Resized(int size, Reseating seats) implements Deed {
+        @Override
+        public String describe() {
+            return seats.leaving().isEmpty()
+                    ? "the committee grows to " + size + " seats, with " + String.join(", ", seats.joining())
+                    : "the committee shrinks to " + size + " seats, without " + String.join(", ", seats.leaving());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u8(size).put(seats);
         }
     }
 

@@ -28,11 +28,19 @@ public record Committee(long epoch, long firstHeight, List<Member> members) impl
 
     /// The number of liars tolerated: f.
     public int faults() {
-        return size() / 3;
+        return faultsOf(size());
     }
 
     public int quorum() {
-        return 2 * faults() + 1;
+        return quorumOf(size());
+    }
+
+    public static int faultsOf(int seats) {
+        return seats / 3;
+    }
+
+    public static int quorumOf(int seats) {
+        return 2 * faultsOf(seats) + 1;
     }
 
     public Member member(int seat) {
@@ -52,20 +60,18 @@ public record Committee(long epoch, long firstHeight, List<Member> members) impl
     }
 
     /// The next epoch's committee. The seats turn so that the present leader, who is known to work, leads first,
-    /// and the newcomer leads last.
-    public Committee next(int leavingSeat, Member joining, int leaderSeat, long nextFirstHeight) {
+    /// and the newcomers lead last.
+    public Committee next(List<String> leaving, List<Member> joining, int leaderSeat, long nextFirstHeight) {
         var next = new ArrayList<>(members);
         Collections.rotate(next, -leaderSeat);
-        next.remove(member(leavingSeat));
-        next.add(joining);
+        next.removeIf(member -> leaving.contains(member.name()));
+        next.addAll(joining);
         return new Committee(epoch + 1, nextFirstHeight, next);
     }
 
     /// The same members in the next epoch, with the seats turned as in [#next].
     public Committee renewed(int leaderSeat, long nextFirstHeight) {
-        var next = new ArrayList<>(members);
-        Collections.rotate(next, -leaderSeat);
-        return new Committee(epoch + 1, nextFirstHeight, next);
+        return next(List.of(), List.of(), leaderSeat, nextFirstHeight);
     }
 
     public static Committee read(Reader in) {

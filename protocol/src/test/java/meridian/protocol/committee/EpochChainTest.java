@@ -55,8 +55,11 @@ class EpochChainTest {
     private final SigningDomain domain = genesis.domain(SCHEME);
     private final EpochChain founded = EpochChain.of(genesis, SCHEME);
     private final Committee first = founded.current();
-    private final Committee second =
-            first.next(0, genesis.roster().memberFor(genesis.roster().requireNode("node-5")), 0, 11);
+    private final Committee second = first.next(
+            List.of(first.member(0).name()),
+            List.of(genesis.roster().memberFor(genesis.roster().requireNode("node-5"))),
+            0,
+            11);
 
     @Test
     void aCertificateCountsOnlyUnderTheCommitteeInOfficeAtItsHeight() {

@@ -30,7 +30,7 @@ final class Draft {
     @Nullable
     AgentRecords agents;
 
-    private final List<Enactment> enactments;
+    private List<Enactment> enactments;
 
     Draft(
             SigningDomain domain,
@@ -85,12 +85,12 @@ final class Draft {
         return new Standstills(allowances);
     }
 
-    /// Gives a seat to another node, or to the same node with another key, which ends the epoch at this block.
-    void reseat(String leaving, Node joining) {
+    /// Gives seats to other nodes, or one to the same node with another key, which ends the epoch at this block.
+    void reseat(List<String> leaving, List<Node> joining) {
         Committee committee = roster.committee();
         require(committee.firstHeight() <= now.height(), "this block has already ended the epoch");
-        Member member = roster.memberFor(joining);
-        seat(List.of(joining), committee.next(committee.seatOf(leaving), member, proposer, now.height() + 1));
+        List<Member> members = joining.stream().map(roster::memberFor).toList();
+        seat(joining, committee.next(leaving, members, proposer, now.height() + 1));
     }
 
     /// Only the keys of `changed` become answerable, so the case of a convicted member that still sits stays
@@ -103,14 +103,19 @@ final class Draft {
         answerable = Stream.concat(earlier, seated.stream()).distinct().toList();
     }
 
+    /// An act of several deeds lists all but its last with this.
+    void list(Enactment.Deed deed) {
+        enactments = Stream.concat(enactments.stream(), Stream.of(new Enactment(now, deed)))
+                .skip(Math.max(0, enactments.size() + 1 - MembershipRecords.MAX_ENACTMENTS))
+                .toList();
+    }
+
     MembershipState enact(Enactment.@Nullable Deed deed) {
         if (deed == null)
             return new MembershipState(
                     domain, roster, new MembershipRecords(answerable, allowances, executed, rules, enactments), agents);
-        var latest = Stream.concat(enactments.stream(), Stream.of(new Enactment(now, deed)))
-                .skip(Math.max(0, enactments.size() + 1 - MembershipRecords.MAX_ENACTMENTS))
-                .toList();
-        var records = new MembershipRecords(answerable, allowances, executed, rules, latest);
+        list(deed);
+        var records = new MembershipRecords(answerable, allowances, executed, rules, enactments);
         return new MembershipState(
                 domain, roster, hasVersion2() ? records.bounded(roster.committee()) : records, agents);
     }

@@ -101,6 +101,10 @@ final class GovernanceRules {
             case Change.RemoveNode(var node) -> roster.without(roster.requireNode(node));
             case Change.SetParameter(var parameter, var value) ->
                 roster.with(roster.parameters().with(parameter, value));
+            case Change.Resize(var seats) -> {
+                SizeRules.order(draft, seats);
+                yield roster;
+            }
             case Change.SwitchRules rules -> {
                 draft.rules = draft.rules.switched(rules, draft.now.height());
                 yield roster;

@@ -53,6 +53,7 @@ final class KnownActs {
             case Act.Governance(var proposal, var _) ->
                 Math.max(firstVersionOf(proposal.change()), proposal.needsOwnNames() ? 3 : 1);
             case Act.DatedVotingKey _, Act.Standstill _, Act.Reprieve _, Act.Safeguard _ -> 3;
+            case Act.Reseat _ -> AFTER_THE_SWITCH;
         };
     }
 
@@ -61,6 +62,7 @@ final class KnownActs {
             case Change.AddKey added -> added.kind() != Change.KeyKind.TREASURY ? 1 : 2;
             case Change.OfDescription described -> described.bank().treasuryKey() == null ? 1 : 2;
             case Change.SetParameter set -> FIRST_PARAMETERS.contains(set.parameter()) ? 1 : 2;
+            case Change.Resize _ -> AFTER_THE_SWITCH;
             case Change.SuspendBank _,
                     Change.AddNode _,
                     Change.RemoveNode _,

@@ -20,6 +20,7 @@ import meridian.protocol.act.Concern;
 import meridian.protocol.act.Moment;
 import meridian.protocol.act.Plea;
 import meridian.protocol.act.ProvenKey;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.act.Wait;
 import meridian.protocol.act.Word;
 import meridian.protocol.chain.Limits;
@@ -53,6 +54,9 @@ public final class Membership implements Part {
     /// Attestations and offers are repeated every few ticks until they have done their work.
     private static final int TICKS_PER_ROUND = 3;
 
+    /// Each epoch's end makes every bank wait, so a member waits this long for the word that lets one act do it all.
+    private static final int ROUNDS_TO_GATHER = 2;
+
     private static final int TICKS_BEFORE_ALARM = 30;
 
     /// How much ledger time may pass between vetting an act and its block.
@@ -69,6 +73,10 @@ public final class Membership implements Part {
 
         long epoch() {
             return roster().committee().epoch();
+        }
+
+        boolean awaitsResize() {
+            return state.orderedSeats() != roster().committee().size();
         }
 
         Moment next() {
@@ -96,9 +104,12 @@ public final class Membership implements Part {
 
     private volatile @Nullable Current current;
     private volatile SeatReport report = SeatReport.CALM;
+    private volatile @Nullable String openOrder;
     private @Nullable Long run;
     private long ticks;
     private long ticksWanting;
+    private long roundsHeld;
+    private long roundsOrdered;
 
     /// `isCurrent` says whether this node is up to date.
     public Membership(
@@ -189,7 +200,7 @@ public final class Membership implements Part {
 
     /// Any thread may ask.
     public SeatReport report() {
-        return report.withLags(watch.lagMillis());
+        return report.with(watch.lagMillis(), openOrder);
     }
 
     /// Either this node is behind, and its clock gives the time of the next block, or its clock is wrong and the ledger
@@ -206,7 +217,7 @@ public final class Membership implements Part {
     private void enter(Committee committee, long height) {
         watch.watch(committee, height);
         planner.clear();
-        ticksWanting = 0;
+        ticksWanting = roundsHeld = roundsOrdered = 0;
     }
 
     private void tick() {
@@ -217,11 +228,14 @@ public final class Membership implements Part {
         if (now.roster().isSeated(self)) {
             planner.tick(TICK);
             received.forEach(planner::add);
-            pursueSwap(now, complaints);
+            List<String> leaving = toReplace(now.roster(), complaints);
+            pursueSwap(now, complaints, leaving);
+            if (ticks % TICKS_PER_ROUND == 0) pursueSize(now, leaving);
             if (ticks % TICKS_PER_ROUND == 0) refillAllowances(now);
             if (ticks % TICKS_PER_ROUND == 0) safeguardFunding(now);
         } else {
             report = SeatReport.CALM;
+            openOrder = null;
             answerAsStandby(now, received);
         }
         if (ticks++ % TICKS_PER_ROUND == 0) offerFreshKey(now);
@@ -276,11 +290,10 @@ public final class Membership implements Part {
     }
 
     /// Attests on a round's first tick and plans on its last, when the answers are in.
-    private void pursueSwap(Current now, List<Complaint> complaints) {
-        List<String> leaving = toReplace(now.roster(), complaints);
-        if (ticks % TICKS_PER_ROUND == 0) spreadSeats(now, leaving.isEmpty() && watch.isAtEase());
+    private void pursueSwap(Current now, List<Complaint> complaints, List<String> leaving) {
+        if (ticks % TICKS_PER_ROUND == 0) spreadSeats(now, leaving.isEmpty());
         if (leaving.isEmpty()) {
-            ticksWanting = 0;
+            ticksWanting = roundsHeld = 0;
             report = SeatReport.CALM;
             return;
         }
@@ -293,29 +306,46 @@ public final class Membership implements Part {
                 ticksWanting > TICKS_BEFORE_ALARM ? leaving : List.of(),
                 ready,
                 planner.areEnoughAsking(now.state(), now.next()),
-                watch.lagMillis()));
-        offerSwap(now, SwapPlanner.replacements(leaving, ready, now.state(), now.next()));
+                watch.lagMillis(),
+                null));
+        long wanted = Math.min(leaving.size(), SwapPlanner.mostAtOnce(now.state()));
+        Act.OfSeats swap =
+                planner.replace(leaving, ready, now.state(), now.next()).orElse(null);
+        if (swap != null && (swap.seats().leaving().size() == wanted || roundsHeld++ >= ROUNDS_TO_GATHER))
+            offer(swap.toBytes(), now.roster());
         Duration overdue = TICK.multipliedBy(ticksWanting - TICKS_BEFORE_ALARM);
         pleadFor(planner.heldBack(complaints, overdue, now.state(), now.next()), now);
     }
 
+    private void pursueSize(Current now, List<String> failing) {
+        if (!now.awaitsResize()) {
+            roundsOrdered = 0;
+            openOrder = null;
+            return;
+        }
+        if (roundsOrdered++ <= ROUNDS_TO_GATHER) return;
+        Reseating seats = planner.towardsOrderedSize(failing, now.state(), now.next());
+        planner.actFor(seats, now.state(), now.next()).ifPresent(act -> offer(act.toBytes(), now.roster()));
+        if (roundsOrdered * TICKS_PER_ROUND > TICKS_BEFORE_ALARM)
+            openOrder = SeatReport.ofOpenOrder(
+                    now.roster().committee().size(), now.state().orderedSeats(), seats);
+    }
+
     /// Asks the standbys that are better placed whether they are ready, and complains of crowding once one stays so.
-    private void spreadSeats(Current now, boolean isAtEase) {
-        List<Move> wanted = isAtEase ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
+    /// While
+    /// another size is ordered, the same attestation asks everyone.
+    private void spreadSeats(Current now, boolean isComplete) {
+        List<Move> wanted = isComplete && watch.isAtEase() ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
         List<Move> steady = planner.steady(wanted, now.state(), now.next());
-        if (wanted.isEmpty()) return;
+        boolean asksAll = now.awaitsResize() && isComplete;
+        if (wanted.isEmpty() && !asksAll) return;
         var complaints = steady.stream()
                 .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))
                 .toList();
         var standbys =
                 wanted.stream().map(move -> new Peer.Node(move.joining())).toList();
-        attest(now, complaints, steady.isEmpty() ? standbys : membersAndCandidates(now.roster()));
-        offerSwap(now, steady);
-    }
-
-    private void offerSwap(Current now, List<Move> moves) {
-        if (moves.isEmpty()) return;
-        planner.plan(moves, now.state(), now.next()).ifPresent(swap -> offer(swap.toBytes(), now.roster()));
+        attest(now, complaints, steady.isEmpty() && !asksAll ? standbys : membersAndCandidates(now.roster()));
+        planner.plan(steady, now.state(), now.next()).ifPresent(swap -> offer(swap.toBytes(), now.roster()));
     }
 
     /// Those that do not vote come first, then those that may not stay.

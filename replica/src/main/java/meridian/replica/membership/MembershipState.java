@@ -179,6 +179,11 @@ public final class MembershipState implements Writable {
         return SeatRules.needsNotice(roster, records.allowances(), request, run, now);
     }
 
+    /// The size that the banks have ordered for the committee, or else the one that it has.
+    public int orderedSeats() {
+        return SizeRules.ordered(roster, records.allowances());
+    }
+
     LostSeats lostSeats(Moment now) {
         return new LostSeats(enactments(), roster.parameters(), standstills(), now);
     }
@@ -268,7 +273,8 @@ public final class MembershipState implements Writable {
         Act act = Act.fromBytes(bytes);
         if (!hasNewForms()) KnownActs.requireKnown(act, headerVersion, rules().at(draft.now.height()));
         return switch (act) {
-            case Act.Swap swap -> SeatRules.swap(draft, swap);
+            case Act.OfSeats change ->
+                change.seats().keepsSize() ? SwapRules.swap(draft, change) : SizeRules.resize(draft, change);
             case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());
             case Act.DatedVotingKey key -> SeatRules.datedVotingKey(draft, key);
             case Act.Conviction conviction -> SeatRules.convict(draft, conviction);

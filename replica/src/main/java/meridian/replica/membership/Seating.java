@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import meridian.protocol.act.Reseating;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -39,12 +41,17 @@ final class Seating {
     private final Crowding crowding;
 
     Seating(Roster roster) {
+        this(roster, Move.together(List.of()), roster.committee().size());
+    }
+
+    /// After part of a change that ends with a committee of this size.
+    Seating(Roster roster, Reseating soFar, int size) {
         this.roster = roster;
-        members = roster.committee().members().stream()
-                .map(member -> roster.requireNode(member.name()))
+        members = soFar.appliedTo(roster.committee()).stream()
+                .map(roster::requireNode)
                 .toList();
         List<Location> seats = members.stream().map(Node::location).toList();
-        sites = new Places(roster.committee().faults(), seats.stream().map(Location::site));
+        sites = new Places(Committee.faultsOf(size), seats.stream().map(Location::site));
         machines = new Places(1, seats.stream().filter(Location::namesMachine).map(Location::name));
         crowding = new Crowding(sites.excess(), machines.excess());
     }
@@ -59,6 +66,14 @@ final class Seating {
         return new Crowding(
                 crowding.inSites() + sites.changeInExcess(from.site(), to.site()),
                 crowding.onMachines() + machines.changeInExcess(from.name(), to.name()));
+    }
+
+    /// Puts first the nodes whose site has the fewest seats, and among those the ones whose machine has.
+    Comparator<String> roomiestFirst() {
+        return Comparator.comparingLong((String node) ->
+                        sites.seats().getOrDefault(locationOf(node).site(), 0L))
+                .thenComparingLong(
+                        node -> machines.seats().getOrDefault(locationOf(node).name(), 0L));
     }
 
     /// A node with no location may be anywhere, so no move from or to one is known to help.

@@ -11,13 +11,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Attestation;
-import meridian.protocol.act.Change;
 import meridian.protocol.act.Complaint;
-import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Bank;
@@ -106,37 +106,6 @@ final class SwapPlanner {
                 .toList();
     }
 
-    /// The best of these standbys for each member's seat: one that has not just voided its attestation, then
-    /// one not on probation, then the one that spreads the seats best, then the one that has not lost a seat
-    /// for longest. So one that says it is ready and then spoils the swap, or does nothing, is not chosen
-    /// again at once.
-    static List<Move> replacements(List<String> leaving, List<String> standbys, MembershipState state, Moment now) {
-        LostSeats lost = state.lostSeats(now);
-        var best = Comparator.<Move, Boolean>comparing(move -> hasJustChanged(move.joining(), state, now))
-                .thenComparing(move -> lost.isOnProbation(move.joining()))
-                .thenComparing(new Seating(state.roster())::after)
-                .thenComparingLong(move -> lost.lastHeightOf(move.joining()));
-        return leaving.stream()
-                .flatMap(member -> standbys.stream()
-                        .map(standby -> new Move(member, standby))
-                        .filter(move -> state.epochAllowance(now).allows(move))
-                        .min(best)
-                        .stream())
-                .toList();
-    }
-
-    private static boolean hasJustChanged(String node, MembershipState state, Moment now) {
-        return state.enactments().reversed().stream()
-                .takeWhile(enactment -> state.standstills().ageTicks(enactment.at(), now) <= Attestation.FRESH_TICKS)
-                .anyMatch(enactment -> switch (enactment.deed()) {
-                    case Enactment.Rekeyed rekeyed -> rekeyed.node().equals(node);
-                    case Enactment.Governed governed ->
-                        governed.proposal().change() instanceof Change.OfOwnNode change
-                                && change.node().equals(node);
-                    default -> false;
-                });
-    }
-
     /// The moves that would spread the seats better, whether or not their standbys are ready.
     static List<Move> reliefs(MembershipState state, Moment now) {
         List<Move> moves = new Seating(state.roster()).reliefs();
@@ -168,19 +137,75 @@ final class SwapPlanner {
     }
 
     /// The first of these moves that the rules would now allow.
-    Optional<Act.Swap> plan(List<Move> moves, MembershipState state, Moment now) {
-        Roster roster = state.roster();
-        var ofMembers = roster.committee().members().stream()
-                .flatMap(member -> validAttestationOf(member.name(), state, now).stream())
-                .sorted(Comparator.comparingInt(signed -> signed.encoded().length))
-                .toList();
+    Optional<Act.OfSeats> plan(List<Move> moves, MembershipState state, Moment now) {
         return moves.stream()
-                .flatMap(move ->
-                        validAttestationOf(move.joining(), state, now)
-                                .map(ready -> swapFor(move, ready, ofMembers))
-                                .stream())
-                .filter(swap -> state.refusalOf(swap.toBytes(), now).isEmpty())
+                .flatMap(move -> actFor(Move.together(List.of(move)), state, now).stream())
                 .findFirst();
+    }
+
+    /// Replaces as many of these members as one act may, in this order.
+    Optional<Act.OfSeats> replace(List<String> leaving, List<String> standbys, MembershipState state, Moment now) {
+        var choice = new SeatChoice(state, now);
+        var moves = new ArrayList<Move>();
+        Optional<Act.OfSeats> best = Optional.empty();
+        for (String member : leaving) {
+            if (moves.size() == mostAtOnce(state)) break;
+            Optional<Move> move = choice.replacement(member, standbys, moves);
+            if (move.isEmpty()) continue;
+            moves.add(move.get());
+            Optional<Act.OfSeats> act = actFor(Move.together(moves), state, now);
+            if (act.isPresent()) best = act;
+            else moves.removeLast();
+        }
+        return best;
+    }
+
+    /// How many swaps one act could make if every standby were ready.
+    static long mostAtOnce(MembershipState state) {
+        Roster roster = state.roster();
+        return roster.nodes().stream()
+                .filter(roster::isCandidate)
+                .map(Node::bank)
+                .distinct()
+                .limit(state.hasNewForms() ? SwapRules.mostAtOnce(roster.committee()) : 1)
+                .count();
+    }
+
+    /// As much of the way to the ordered size as those who are ready allow.
+    ///
+    /// @param failing the members that this one would replace
+    Reseating towardsOrderedSize(List<String> failing, MembershipState state, Moment now) {
+        Roster roster = state.roster();
+        List<String> ready = latest.keySet().stream()
+                .filter(node -> validAttestationOf(node, state, now).isPresent())
+                .toList();
+        var choice = new SeatChoice(state, now);
+        if (state.orderedSeats() < roster.committee().size())
+            return choice.shrinkage(
+                    state.orderedSeats(), member -> ready.contains(member) && !failing.contains(member));
+        List<String> standbys = ready.stream()
+                .map(roster::requireNode)
+                .filter(node ->
+                        roster.isCandidate(node) && !state.epochAllowance(now).holdsBack(roster.bank(node.bank())))
+                .map(Node::name)
+                .toList();
+        return choice.growth(state.orderedSeats(), standbys);
+    }
+
+    /// Nothing if the rules would refuse it now. Liars can pad their attestations, so the members' longest are left out
+    /// until the act fits in a block.
+    Optional<Act.OfSeats> actFor(Reseating seats, MembershipState state, Moment now) {
+        List<Attestation.Signed> attestations = seats.appliedTo(state.roster().committee()).stream()
+                .flatMap(node -> validAttestationOf(node, state, now).stream())
+                .sorted(Comparator.comparing((Attestation.Signed signed) ->
+                                state.roster().isSeated(signed.statement().node()))
+                        .thenComparingInt(signed -> signed.encoded().length))
+                .toList();
+        return IntStream.iterate(attestations.size(), count -> count > 0, count -> count - 1)
+                .mapToObj(count -> inOldestForm(seats, attestations.subList(0, count)))
+                .filter(act -> act.toBytes().size() <= Limits.ACT_BYTES)
+                .findFirst()
+                .filter(act -> state.refusalOf(act.toBytes(), now).isEmpty());
     }
 
     private Optional<Attestation.Signed> validAttestationOf(String node, MembershipState state, Moment now) {
@@ -191,16 +216,9 @@ final class SwapPlanner {
         });
     }
 
-    /// Liars can pad their attestations, so the longest are left out until the swap fits in a block.
-    private static Act.Swap swapFor(Move move, Attestation.Signed ready, List<Attestation.Signed> shortestFirst) {
-        var attestations = new ArrayList<>(List.of(ready));
-        shortestFirst.stream()
-                .filter(signed -> !signed.statement().node().equals(move.leaving()))
-                .forEach(attestations::add);
-        while (true) {
-            var swap = new Act.Swap(move.leaving(), move.joining(), List.copyOf(attestations));
-            if (swap.toBytes().size() <= Limits.ACT_BYTES) return swap;
-            attestations.removeLast();
-        }
+    private static Act.OfSeats inOldestForm(Reseating seats, List<Attestation.Signed> attestations) {
+        return seats.keepsSize() && seats.joining().size() == 1
+                ? new Act.Swap(seats.leaving().getFirst(), seats.joining().getFirst(), attestations)
+                : new Act.Reseat(seats, attestations);
     }
 }

@@ -2,12 +2,12 @@ package meridian.replica.seat;
 
 import java.util.List;
 import java.util.Map;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.message.MonitorMessage.Lateness;
 import meridian.protocol.stage.StageTotals;
 import meridian.replica.liveness.PeerHealth;
-import meridian.replica.membership.Move;
 import org.jspecify.annotations.Nullable;
 
 /// What ordering has lately observed.
@@ -26,7 +26,7 @@ public record OrderingReport(
         boolean wantsKeyOrdered,
         @Nullable TermReport term,
         Map<Doubt, Long> viewChanges,
-        @Nullable Move interruptedSwap) {
+        @Nullable Reseating interruptedSwap) {
     static final OrderingReport STARTING = new OrderingReport(null, false, false, false, null, Map.of(), null);
 
     /// The epoch in which this node votes.

@@ -3,13 +3,13 @@ package meridian.replica.seat;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
-import meridian.replica.membership.Move;
 import meridian.replica.signing.DecidedBlocks;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +69,9 @@ final class Succession {
         return !left.isEmpty() && left.getFirst().height() == standing.height() + 1 ? left : List.of();
     }
 
-    /// The first swap in these blocks that the state has yet to reach. It may be final, so it tells who must return.
-    static @Nullable Move swapAbove(Standing standing, List<Block> blocks) {
+    /// The first change of seats in these blocks that the state has yet to reach. It may be final, so it tells who must
+    /// return.
+    static @Nullable Reseating swapAbove(Standing standing, List<Block> blocks) {
         return blocks.stream()
                 .filter(block -> block.height() > standing.height()
                         && block.header().epoch()
@@ -81,11 +82,9 @@ final class Succession {
                 .orElse(null);
     }
 
-    private static Stream<Move> swapIn(Bytes act) {
+    private static Stream<Reseating> swapIn(Bytes act) {
         try {
-            return Act.fromBytes(act) instanceof Act.Swap swap
-                    ? Stream.of(new Move(swap.leaving(), swap.joining()))
-                    : Stream.empty();
+            return Act.fromBytes(act) instanceof Act.OfSeats change ? Stream.of(change.seats()) : Stream.empty();
         } catch (MalformedException _) {
             return Stream.empty();
         }

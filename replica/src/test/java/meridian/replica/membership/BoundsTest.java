@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
@@ -58,8 +59,7 @@ class BoundsTest {
         ledger.rekey("node-1");
         ledger.assertRefused("too many epochs", ledger.swap("node-2", "node-1"));
         assertTrue(ledger.state.hasUsedUpItsEpochs(ledger.roster().requireBank("B01"), ledger.now));
-        assertEquals(
-                List.of(), SwapPlanner.replacements(List.of("node-2"), List.of("node-1"), ledger.state, ledger.now));
+        assertEquals(Optional.empty(), ledger.replacement("node-2", List.of("node-1")));
 
         ledger.pass(Duration.ofHours(12));
         ledger.enact(ledger.swap("node-2", "node-1"));
@@ -72,7 +72,7 @@ class BoundsTest {
             String dead = ledger.roster().committee().member(0).name();
             var standbys =
                     ledger.roster().nodes(Role.STANDBY).stream().map(Node::name).toList();
-            var moves = SwapPlanner.replacements(List.of(dead), standbys, ledger.state, ledger.now);
+            var moves = ledger.replacement(dead, standbys).stream().toList();
             assertEquals(1, moves.size(), "after " + failure + " failures");
             ledger.enact(ledger.swap(dead, moves.getFirst().joining()));
         }

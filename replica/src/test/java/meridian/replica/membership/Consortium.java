@@ -186,6 +186,10 @@ public final class Consortium {
         return swap(leaving, joining, 5, Complaint.Reason.SILENT);
     }
 
+    Optional<Move> replacement(String member, List<String> standbys) {
+        return new SeatChoice(state, now).replacement(member, standbys, List.of());
+    }
+
     Act.NewVotingKey newVotingKey(String node, ProvenKey fresh, Signer identity) {
         var request = new Act.NewVotingKey.Request(
                 node, requireNonNull(roster().requireNode(node).votingKey()), fresh);

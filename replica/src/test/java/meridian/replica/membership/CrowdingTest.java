@@ -158,8 +158,6 @@ class CrowdingTest {
     }
 
     private String replacementOf(String member, String... ready) {
-        return SwapPlanner.replacements(List.of(member), List.of(ready), ledger.state, ledger.now)
-                .getFirst()
-                .joining();
+        return ledger.replacement(member, List.of(ready)).orElseThrow().joining();
     }
 }

@@ -66,7 +66,7 @@ class LargestCommitteeTest {
     }
 
     private void assertEnacted(List<Move> moves) {
-        Act.Swap swap = planner.plan(moves, ledger.state, new Moment(1, ledger.now.timeMillis()))
+        Act swap = planner.plan(moves, ledger.state, new Moment(1, ledger.now.timeMillis()))
                 .orElseThrow();
         assertTrue(swap.toBytes().size() <= Limits.ACT_BYTES, swap.toBytes().size() + " bytes");
         ledger.enact(swap);

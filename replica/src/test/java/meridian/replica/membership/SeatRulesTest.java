@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Complaint;
@@ -74,9 +75,7 @@ class SeatRulesTest {
         var ready = List.of("node-8", "node-9");
         ledger.enact(newIdentityOf(8));
 
-        assertEquals(
-                List.of(new Move("node-1", "node-9")),
-                SwapPlanner.replacements(List.of("node-1"), ready, ledger.state, ledger.now));
+        assertEquals(Optional.of(new Move("node-1", "node-9")), ledger.replacement("node-1", ready));
     }
 
     @Test

@@ -7,13 +7,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
+import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Concern;
+import meridian.protocol.act.Moment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.act.ProvenKey;
+import meridian.protocol.act.Reseating;
 import meridian.protocol.act.Wait;
 import meridian.protocol.act.Word;
 import meridian.protocol.chain.Batch;
@@ -31,6 +35,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
@@ -244,11 +249,44 @@ public final class Workbench {
         Member member = ledger.roster().committee().member(0);
         var fresh = ProvenKey.of(newVoter(), member.name(), domain);
         var request = new Act.NewVotingKey.Request(member.name(), member.votingKey(), fresh);
-        Bytes act = new Act.NewVotingKey(request, domain.sign(identityOf(member), request)).toBytes();
+        return endEpochWith(new Act.NewVotingKey(request, domain.sign(identityOf(member), request)).toBytes());
+    }
+
+    private Handover endEpochWith(Bytes act) {
         var handover = Handover.of(
                 certify(ledger.execute(block(List.of(), List.of(act))).commit()));
         committees.add(handover.next());
         return handover;
+    }
+
+    /// Executes the blocks that order this size and carry the order out, and certifies the last. Banks are admitted
+    /// to fill the new seats.
+    public Handover resize(int size) {
+        Committee before = ledger.roster().committee();
+        var identities = new TreeMap<String, Signer>();
+        before.members().stream().limit(size).forEach(member -> identities.put(member.name(), identityOf(member)));
+        var joining = new ArrayList<String>();
+        while (identities.size() < size) {
+            admitBank();
+            String name = "standby-" + banks.size();
+            Signer identity = SCHEME.signer(BankSecrets.newSeed(random));
+            var node = new NodeDescription(
+                    name, Role.STANDBY, identity.key(), newVoter().key(), new Address(name, 1), Location.UNKNOWN);
+            govern(new Change.AddNode(banks.getLast().name(), node));
+            identities.put(name, identity);
+            joining.add(name);
+        }
+        govern(new Change.Resize(size));
+        var attestations = new ArrayList<Attestation.Signed>();
+        identities.forEach((name, identity) -> {
+            PublicKey key =
+                    Objects.requireNonNull(ledger.roster().requireNode(name).votingKey());
+            var ready = new Attestation(name, before.epoch(), new Moment(ledger.height(), timeMs), key, List.of());
+            attestations.add(ready.signedBy(identity, domain));
+        });
+        var seats = new Reseating(
+                before.members().stream().skip(size).map(Member::name).toList(), joining);
+        return endEpochWith(new Act.Reseat(seats, attestations).toBytes());
     }
 
     /// Executes the block of a restart ceremony that seats the same nodes with new keys, as every bank approves.

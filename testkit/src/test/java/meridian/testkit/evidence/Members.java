@@ -75,7 +75,7 @@ final class Members {
     /// The true result of the height, but as the last of the epoch, with the eighth key taking the last seat.
     static Commit ending(long height) {
         Commit real = result(height);
-        Committee next = COMMITTEE.next(6, member(7), 0, height + 1);
+        Committee next = COMMITTEE.next(List.of(member(6).name()), List.of(member(7)), 0, height + 1);
         return new Commit(1, height, 0, real.block(), Hash.ZERO, Hash.ZERO, real.historyRoot(), next);
     }
 

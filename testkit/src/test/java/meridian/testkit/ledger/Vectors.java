@@ -41,6 +41,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
+import meridian.protocol.vote.Statement;
 import meridian.protocol.vote.Vote;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
@@ -72,6 +73,7 @@ final class Vectors {
         vectors.forgeries();
         vectors.earlyBalances();
         vectors.settledFork();
+        vectors.resizes();
         var all = new TreeMap<>(Map.of("genesis.json", vectors.bench.genesis().toJson()));
         vectors.files.forEach((name, json) -> all.put(name + ".json", Json.toBytes(json)));
         return all;
@@ -168,6 +170,40 @@ final class Vectors {
         run("admitted-bank", 7, new Operation.AccountChange(Kind.OPEN, id(), new AccountId(7, 1)));
     }
 
+    /// Each certificate counts by the size of its own committee: seven, then thirteen, then four.
+    private void resizes() {
+        ExecutedBlock ofSeven = cancel();
+        handovers.add(bench.resize(13));
+        keepUnder("valid/grown-since", ofSeven, bench.certify(ofSeven.commit()), List.of(ofSeven));
+
+        ExecutedBlock block = cancel();
+        Certificate<Commit> byNine = bench.certify(block.commit());
+        Certificate<Outcome> byTwelve = bench.certify(new Outcome(Outcome.Grade.VOTED, 1, Hash.ZERO, block.commit()));
+        AccountProof balance = bench.ledger().proveAccount(BOB);
+        keepUnder("valid/grown", block, byNine, List.of(block));
+        keep("valid/grown-early", balance, byTwelve);
+        keep("invalid/grown-early-by-too-few", balance, oneShort(byTwelve));
+
+        Handover end = bench.resize(4);
+        ExecutedBlock ofFour = cancel();
+        handovers.add(Handover.of(oneShort(end.certificate())));
+        keepUnder("invalid/shrunk-by-too-few", ofFour, bench.certify(ofFour.commit()), List.of(ofFour));
+        handovers.set(handovers.size() - 1, end);
+        keepUnder("valid/shrunk", ofFour, bench.certify(ofFour.commit()), List.of(ofFour));
+        keepUnder("invalid/grown-by-too-few", block, oneShort(byNine), List.of(block));
+        files.put("valid/grown-two-results", twoResults(block.commit(), 8));
+    }
+
+    private ExecutedBlock cancel() {
+        return bench.execute(List.of(bench.batch(0, List.of(new Operation.Cancel(id())))));
+    }
+
+    private static <S extends Statement> Certificate<S> oneShort(Certificate<S> whole) {
+        return new Certificate<>(
+                whole.statement(),
+                whole.signatures().subList(1, whole.signatures().size()));
+    }
+
     private void restart() {
         Restart restart = bench.restart();
         handovers.addAll(restart.handovers());
@@ -179,9 +215,7 @@ final class Vectors {
 
     /// Each file carries the restart, and so stands for a verifier that has it.
     private void settledFork() {
-        var blocks = Stream.generate(() -> bench.execute(List.of(bench.batch(0, List.of(new Operation.Cancel(id()))))))
-                .limit(3)
-                .toList();
+        var blocks = Stream.generate(this::cancel).limit(3).toList();
         ExecutedBlock shared = blocks.getFirst();
         ExecutedBlock disputed = blocks.get(1);
         Certificate<Commit> tip = bench.certify(blocks.getLast().commit());
@@ -224,15 +258,22 @@ final class Vectors {
         forge(name, "after-restart", json -> json.withArray("handovers").set(handovers.size() - 1, hex));
     }
 
-    private void misbehaviour() {
-        Commit real = bench.ledger().commit();
+    private ObjectNode twoResults(Commit real, int seat) {
         var rival = new Commit(real.epoch(), real.height(), 0, real.block(), Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
         var proof = new Misbehaviour(
-                bench.certify(real).signed().get(2),
-                bench.certify(rival).signed().get(2),
+                bench.certify(real).signed().get(seat),
+                bench.certify(rival).signed().get(seat),
                 null);
-        var epochs = EpochChain.of(bench.genesis(), Workbench.SCHEME).extend(handovers);
-        files.put("valid/two-results", new MisbehaviourFile(proof, epochs).toJson());
+        return new MisbehaviourFile(proof, epochs()).toJson();
+    }
+
+    private EpochChain epochs() {
+        return EpochChain.of(bench.genesis(), Workbench.SCHEME).extend(handovers);
+    }
+
+    private void misbehaviour() {
+        EpochChain epochs = epochs();
+        files.put("valid/two-results", twoResults(bench.ledger().commit(), 2));
         forge("culprit", "two-results", json -> json.put("culprit", "core-1").put("bank", "B001"));
         branches(epochs);
         new OutcomeVectors(bench, epochs, files).add();

@@ -29,11 +29,12 @@ import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
-/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those that 3.0.0 adds again.
+/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of resized committees again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
     private static final Path SECOND_FOLDER = FOLDER.resolve("2");
     private static final Path THIRD_FOLDER = FOLDER.resolve("3");
+    private static final Path RESIZED_FOLDER = FOLDER.resolve("resized");
     private static final String EARLY = Vectors.EARLY_CERTIFICATES + ".json";
 
     @Test
@@ -41,8 +42,8 @@ class VectorsTest {
         Map<String, byte[]> fresh = Vectors.all();
         if (Boolean.getBoolean("meridian.writeVectors")) {
             for (var vector : fresh.entrySet()) {
-                if (!vector.getKey().matches("genesis.json|.*/(balance-early|fork-).*")) continue;
-                Path file = THIRD_FOLDER.resolve(vector.getKey());
+                if (!vector.getKey().matches("genesis.json|.*/(grown|shrunk).*")) continue;
+                Path file = RESIZED_FOLDER.resolve(vector.getKey());
                 Files.createDirectories(file.getParent());
                 Files.write(file, vector.getValue());
             }
@@ -51,6 +52,7 @@ class VectorsTest {
         assertVerdicts(storedIn(FOLDER));
         assertVerdicts(storedIn(SECOND_FOLDER));
         assertVerdicts(storedIn(THIRD_FOLDER));
+        assertVerdicts(storedIn(RESIZED_FOLDER));
     }
 
     private static NavigableMap<String, byte[]> storedIn(Path folder) throws IOException {

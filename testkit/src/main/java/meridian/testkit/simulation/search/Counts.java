@@ -49,6 +49,10 @@ public record Counts(Map<Measure, Long> values) {
         SWAPS(Long::sum),
         /// Those among them that only spread the seats.
         SWAPS_FOR_CROWDING(Long::sum),
+        /// Epochs that ended with more than one swap, in the plot of seats.
+        EPOCHS_OF_SEVERAL_SWAPS(Long::sum),
+        RESIZES(Long::sum),
+        RESIZES_UNDER_FAULTS(Long::sum),
         FENCES(Long::sum),
         CONVICTIONS(Long::sum),
         /// A gateway became its bank's writer after another process had been.

@@ -14,7 +14,8 @@ public enum Plot {
     CEREMONY,
     OPENINGS,
     FORKS,
-    UPGRADE;
+    UPGRADE,
+    SEATS;
 
     /// Runs a seed to its end.
     ///
@@ -47,6 +48,10 @@ public enum Plot {
             }
             case UPGRADE -> {
                 var run = new UpgradeRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case SEATS -> {
+                var run = new SeatsRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OUTAGE -> {

@@ -92,7 +92,7 @@ record Rollback(Scene scene, Reach first, Reach second, boolean endsEpoch) {
 
         boolean withholds(Message message) {
             if (message instanceof Proposal proposal
-                    && proposal.header().acts().stream().anyMatch(act -> Act.fromBytes(act) instanceof Act.Swap)) {
+                    && proposal.header().acts().stream().anyMatch(act -> Act.fromBytes(act) instanceof Act.OfSeats)) {
                 swapView = Math.min(swapView, proposal.header().view());
             }
             return Reach.decides(message)

@@ -1,0 +1,102 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
+import meridian.protocol.roster.Role;
+import meridian.protocol.wire.Bytes;
+import meridian.replica.membership.Membership;
+import meridian.testkit.adversary.Whisperer;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+
+/// Several seats change in one epoch, while the banks pay.
+class ResizeTest {
+    @Test
+    void sevenSeatsBecomeThirteenThatOutliveFourFailuresAndThenSevenAgain() {
+        var consortium =
+                Simulation.withSeed(1).cores(7).standbys(6).watchers(1).sites(5).start();
+        var traffic = consortium.startTraffic(20);
+
+        order(consortium, 13);
+        assertEquals(13, consortium.within(ofSeconds(3)).awaitNextCommittee().size());
+        consortium.runFor(ofMillis(500));
+        List<SimNode> lost = consortium.voters().subList(0, 4);
+        lost.forEach(Host::cutPower);
+        order(consortium, 7);
+        assertEquals(7, consortium.within(ofSeconds(3)).awaitNextCommittee().size());
+
+        assertTrue(Collections.disjoint(lost, consortium.members()));
+        Duration end = consortium.now().plusMillis(300);
+        consortium.runFor(ofSeconds(1));
+        Duration longest = traffic.waitAt(1, consortium.bank(0), Duration.ZERO, end);
+        assertTrue(longest.compareTo(ofMillis(150)) < 0, longest.toString());
+        consortium.awaitCaughtUp(consortium.nodes(Role.WATCHER).getFirst());
+    }
+
+    @Test
+    void anOrderWaitsForItsStandbysAndTheMembersSayWhy() {
+        var consortium = Simulation.withSeed(2).standbys(3).start();
+        SimNode late = consortium.nodes(Role.STANDBY).getLast();
+        late.kill();
+
+        order(consortium, 7);
+        consortium.runFor(ofSeconds(4));
+
+        Membership member = consortium.leader().replica().membership();
+        assertEquals(
+                Optional.of(
+                        "the committee has 4 seats and is to have 7: that takes ready standbys of 3 banks, and there are 2"),
+                member.report().alarm());
+        late.start();
+        assertEquals(7, consortium.awaitNextCommittee().size());
+        consortium.await("the alarm ends", () -> member.report().alarm().isEmpty());
+    }
+
+    @Test
+    void aCheatInANewSeatIsConvictedAndReplaced() {
+        var consortium = Simulation.withSeed(3).standbys(4).watchers(1).start();
+        consortium.startTraffic(5);
+        order(consortium, 7);
+        consortium.awaitNextCommittee();
+        SimNode cheat = consortium.members().getLast();
+
+        cheat.corrupt(new Whisperer(consortium.members().getFirst().name()));
+
+        consortium
+                .within(ofSeconds(30))
+                .await("its eviction", () -> !consortium.roster().isSeated(cheat.name()));
+        assertEquals(List.of(cheat), consortium.nodes(Role.CONVICTED));
+    }
+
+    @Test
+    void threeMembersThatGoDarkTogetherAreReplacedInOneEpoch() {
+        var consortium = Simulation.withSeed(4).cores(13).standbys(3).sites(5).start();
+        List<SimNode> dark = consortium.members().subList(0, 3);
+
+        dark.forEach(Host::pause);
+        consortium.within(ofSeconds(10)).awaitNextCommittee();
+
+        assertTrue(Collections.disjoint(dark, consortium.members()));
+    }
+
+    private static void order(Consortium consortium, int seats) {
+        long ledgerMillis =
+                consortium.chain().commitAt(consortium.chain().height()).timeMillis();
+        var proposal = new Proposal(seats, ledgerMillis + 60_000, new Change.Resize(seats));
+        Bytes act = consortium.approved(proposal, consortium.roster().banks());
+        assertEquals(
+                Optional.empty(), consortium.leader().replica().membership().submit(act));
+    }
+}
