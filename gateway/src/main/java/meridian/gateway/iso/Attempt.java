@@ -17,10 +17,10 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Answers;
+import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
-import meridian.client.core.write.Rival;
 import meridian.protocol.operation.OperationsBuilder;
 import org.jspecify.annotations.Nullable;
 

@@ -7,6 +7,7 @@ import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Reasons;
+import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.core.port.GatewayStore;
 import meridian.protocol.message.Finding.Chain.Link;

@@ -11,6 +11,7 @@ import meridian.client.Answers;
 import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.Reasons;
+import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.chain.Limits;

@@ -1,4 +1,4 @@
-package meridian.client.core.write;
+package meridian.client;
 
 import java.util.UUID;
 import meridian.protocol.wire.Reader;
