@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -40,10 +41,11 @@ public final class IoThreads implements AutoCloseable {
     }
 
     private static EventLoopGroup threads(String name, int count) {
-        return new MultiThreadIoEventLoopGroup(
-                count,
-                new DefaultThreadFactory(name, true),
-                EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), handlers());
+    }
+
+    static IoHandlerFactory handlers() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /// The next thread, in rotation.

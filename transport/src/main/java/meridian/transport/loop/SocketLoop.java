@@ -1,16 +1,12 @@
 package meridian.transport.loop;
 
-import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import meridian.transport.io.IoThreads;
 
 /// A loop on a [SocketThread], or on a thread of its own while that is crowded.
 ///
@@ -20,24 +16,32 @@ public final class SocketLoop implements RunningLoop {
     /// After this long, the sockets and the other loops get the thread.
     private static final long TURN_NANOS = 500_000;
 
+    /// A loop that takes longer than this twice in a second may be waiting for its disk. It leaves a shared thread
+    /// until it has been quick for a second.
+    static final long LONG_TURN_NANOS = 2_000_000;
+
+    private static final long SECOND_NANOS = 1_000_000_000;
+
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnPlanned = new AtomicBoolean();
     private final ReentrantLock inTurn = new ReentrantLock();
     private final AtomicLong busyNanos = new AtomicLong();
     private final AtomicLong movedNanos = new AtomicLong();
     private final Runnable turn = this::turn;
-    private final EventLoop shared;
-    private final IoThreads own;
+    private final Runnable turnsAway = this::turnsAway;
+    private final String name;
+    private final SocketThread home;
     private final Consumer<Throwable> onFailure;
-    private volatile EventLoop thread;
+    private volatile boolean isAway;
     private volatile boolean ended;
+    private volatile long slowNanos = System.nanoTime() - SECOND_NANOS;
+    private long longTurnNanos = slowNanos;
     private long reviewedBusyNanos;
 
-    SocketLoop(String name, EventLoop shared, Consumer<Throwable> onFailure) {
-        this.shared = shared;
+    SocketLoop(String name, SocketThread home, Consumer<Throwable> onFailure) {
+        this.name = name;
+        this.home = home;
         this.onFailure = onFailure;
-        own = new IoThreads(name, 1);
-        thread = shared;
     }
 
     @Override
@@ -49,15 +53,7 @@ public final class SocketLoop implements RunningLoop {
 
     @Override
     public void after(long delayNanos, Runnable task) {
-        schedule(delayNanos, () -> post(task));
-    }
-
-    private void schedule(long delayNanos, Runnable task) {
-        try {
-            var _ = thread.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
-        } catch (RejectedExecutionException _) {
-            // The loop is closed, and drops its timers.
-        }
+        home.schedule(delayNanos, () -> post(task));
     }
 
     @Override
@@ -72,31 +68,46 @@ public final class SocketLoop implements RunningLoop {
         return Duration.ofNanos(System.nanoTime() - movedNanos.get());
     }
 
-    long takeRecentBusyNanos() {
+    /// The part of the time since the last call for which it would keep a thread from others.
+    double takeLoad(long spanNanos) {
         long recentNanos = busyNanos() - reviewedBusyNanos;
         reviewedBusyNanos += recentNanos;
-        return recentNanos;
+        return System.nanoTime() - slowNanos < SECOND_NANOS ? 1 : (double) recentNanos / spanNanos;
     }
 
     boolean isAway() {
-        return !thread.equals(shared);
+        return isAway;
     }
 
     void setAway(boolean away) {
-        thread = away ? own.next() : shared;
+        isAway = away;
     }
 
-    boolean hasEnded() {
+    public boolean hasEnded() {
         return ended;
     }
 
     private void planTurn() {
         if (turnPlanned.get()) return;
         movedNanos.lazySet(System.nanoTime());
-        if (turnPlanned.compareAndSet(false, true)) IoThreads.execute(thread, turn);
+        if (!turnPlanned.compareAndSet(false, true)) return;
+        if (isAway) home.runAway(turnsAway);
+        else home.run(turn);
     }
 
     private void turn() {
+        if (!runTasks()) return;
+        if (isAway) home.runAway(turnsAway);
+        else home.runAfterSockets(turn);
+    }
+
+    private void turnsAway() {
+        boolean hasMore = true;
+        while (hasMore) hasMore = runTasks();
+    }
+
+    /// Says whether the caller must see to another turn.
+    private boolean runTasks() {
         long startNanos = System.nanoTime();
         movedNanos.lazySet(startNanos);
         long spentNanos = 0;
@@ -113,14 +124,26 @@ public final class SocketLoop implements RunningLoop {
             inTurn.unlock();
         }
         busyNanos.addAndGet(spentNanos);
-        if (ended) return;
-        if (!mailbox.isEmpty()) {
-            schedule(0, turn); // Unlike a task, a timer waits until the sockets have been read.
-            return;
-        }
+        if (spentNanos > LONG_TURN_NANOS && home.isShared()) tookLong(startNanos + spentNanos);
+        if (ended) return false;
+        if (!mailbox.isEmpty()) return true;
         // A post either sees this and plans a turn, or came before it and is seen here.
         turnPlanned.set(false);
         if (!mailbox.isEmpty()) planTurn();
+        return false;
+    }
+
+    private void tookLong(long nowNanos) {
+        if (nowNanos - longTurnNanos < SECOND_NANOS) {
+            slowNanos = nowNanos;
+            isAway = true;
+        }
+        longTurnNanos = nowNanos;
+    }
+
+    @Override
+    public String toString() {
+        return name;
     }
 
     @Override
@@ -138,6 +161,5 @@ public final class SocketLoop implements RunningLoop {
         } finally {
             inTurn.unlock();
         }
-        own.close();
     }
 }
