@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.ledger.OpeningBalances;
 import meridian.transport.process.DurableFiles;
 
 /// The files that banks pass to each other. None holds a secret, and any may come from a hostile bank.
@@ -20,6 +21,17 @@ public final class PublicFiles {
         try {
             if (Files.size(file) > MAX_BYTES) throw new CommandFailure(file + " is too large");
             return parser.apply(Files.readAllBytes(file));
+        } catch (MalformedException e) {
+            throw new CommandFailure(file + ": " + e.getMessage(), e);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// These may be of any size, and stay in the file.
+    public static OpeningBalances openingBalances(Path file) {
+        try {
+            return OpeningBalances.read(() -> Files.newInputStream(file));
         } catch (MalformedException e) {
             throw new CommandFailure(file + ": " + e.getMessage(), e);
         } catch (IOException e) {

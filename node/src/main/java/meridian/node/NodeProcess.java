@@ -180,7 +180,7 @@ public final class NodeProcess implements AutoCloseable {
             return null;
         }
         try {
-            var balances = OpeningBalances.fromBytes(Files.readAllBytes(file));
+            var balances = OpeningBalances.read(() -> Files.newInputStream(file));
             MalformedException.require(balances.state().equals(genesis.opening()), "they are not those of the genesis");
             return balances;
         } catch (IOException e) {

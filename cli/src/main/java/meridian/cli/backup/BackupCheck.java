@@ -65,7 +65,7 @@ final class BackupCheck {
     /// Only a backup with no sound snapshot needs them.
     private @Nullable OpeningBalances openingIn(Path file) {
         try {
-            return OpeningBalances.fromBytes(Files.readAllBytes(file));
+            return OpeningBalances.read(() -> Files.newInputStream(file));
         } catch (IOException e) {
             fail("it has no sound snapshot, and the opening balances cannot be read: " + e);
             return null;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
+import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.backup.UnchangedFolder;
@@ -23,7 +24,6 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.archive.Archive;
 import meridian.replica.follower.Checkpoint;
 import meridian.replica.ledger.Ledger;
-import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.StorageSettings;
@@ -101,7 +101,7 @@ public final class AuditCommand implements Subcommand {
     }
 
     private static Ledger atGenesis(Genesis genesis, NodeSettings settings) throws IOException {
-        var balances = OpeningBalances.fromBytes(Files.readAllBytes(settings.openingBalances()));
+        var balances = PublicFiles.openingBalances(settings.openingBalances());
         return Ledger.open(genesis, Ed25519.SCHEME, balances, ALL_CORES);
     }
 

@@ -183,7 +183,7 @@ public final class BankFolder {
     }
 
     private static void install(Path dir, Genesis genesis, OpeningBalances balances) throws IOException {
-        DurableFiles.replace(dir.resolve(ProcessFiles.OPENING_BALANCES), balances.toBytes());
+        DurableFiles.replace(dir.resolve(ProcessFiles.OPENING_BALANCES), balances::writeTo);
         DurableFiles.replace(dir.resolve(ProcessFiles.GENESIS), genesis.toJson());
     }
 

@@ -18,7 +18,6 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Parameter;
-import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.membership.Crowding;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,8 +77,10 @@ public final class GenesisCommand extends CommandGroup {
                 new TreeMap<>(meridian.protocol.roster.Parameters.defaults().values());
         if (settings != null) values.putAll(settings);
         values.forEach((name, value) -> Parameter.named(name).checkProposed(value));
-        Opening opening = Opening.read(accounts, new Spellings(currency, Opening.decimalsOf(currency), names));
+        Opening opening =
+                Opening.read(accounts, new Spellings(currency, Opening.decimalsOf(currency), names), dir.dir());
         Genesis genesis = folder.build(opening, new meridian.protocol.roster.Parameters(values), founders);
+        opening.close();
         Terminal.note("The genesis %s has %d banks, %d seats, and %s %s in %d accounts"
                 .formatted(
                         genesis.hash(),
@@ -127,7 +128,7 @@ public final class GenesisCommand extends CommandGroup {
         BankFolder.described(dir.dir())
                 .join(
                         genesis,
-                        PublicFiles.read(balances, OpeningBalances::fromBytes),
+                        PublicFiles.openingBalances(balances),
                         PublicFiles.read(roster, json -> RosterFile.fromJson(json, genesis)),
                         gatewayPort);
     }

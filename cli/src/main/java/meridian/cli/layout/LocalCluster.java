@@ -45,7 +45,7 @@ public final class LocalCluster {
             requireFree(process.peers());
             requireFree(process.http());
         }
-        Opening opening = options.opening(size);
+        Opening opening = options.opening(size, dir.dir());
         Terminal.note("Creating a ledger of " + opening.state().accounts() + " accounts in " + dir.dir());
         return Sandbox.create(dir.dir(), placement, opening, options.drill());
     }

@@ -40,7 +40,7 @@ final class Sandbox {
         this.files = new ProcessFiles(dir);
     }
 
-    /// `cluster.json` comes last, so a folder that has one is complete.
+    /// `cluster.json` comes last, so a folder that has one is complete. Closes the opening.
     static Cluster create(Path dir, Placement placement, Opening opening, boolean drill) throws IOException {
         for (String name : List.of(GENESIS, BANKS, placement.nodes().getFirst().name())) {
             if (Files.exists(dir.resolve(name))) {
@@ -49,7 +49,9 @@ final class Sandbox {
         }
         SecretFiles.createFolder(dir);
         var sandbox = new Sandbox(dir, placement);
-        sandbox.writeGenesis(opening);
+        try (opening) {
+            sandbox.writeGenesis(opening);
+        }
         boolean isLocal = placement.isLoopback();
         if (!isLocal) HttpCertificate.create(placement.hosts(), dir.resolve(CERTIFICATE), dir.resolve(CERTIFICATE_KEY));
         List<Entry> gateways = sandbox.writeGateways();

@@ -98,12 +98,12 @@ final class SandboxOptions {
         return requireNonNullElse(drill, false);
     }
 
-    Opening opening(Size size) throws IOException {
+    Opening opening(Size size, Path dir) throws IOException {
         String code = requireNonNullElse(currency, "EUR");
         var spellings = new Spellings(code, Opening.decimalsOf(code), size.bankNames());
         requireOneSource();
         return accountsFile != null
-                ? Opening.read(accountsFile, spellings)
+                ? Opening.read(accountsFile, spellings, dir)
                 : Opening.numbered(requireNonNullElse(accounts, DEFAULT_ACCOUNTS), shares, spellings);
     }
 
@@ -123,8 +123,9 @@ final class SandboxOptions {
         match(cluster, "--currency", currency, genesis.currency());
         match(cluster, "--base-port", basePort, cluster.file().basePort());
         if (accountsFile == null) return;
-        if (!Opening.read(accountsFile, Spellings.of(genesis)).state().equals(genesis.opening())) {
-            throw mismatch(cluster, "other opening balances than " + accountsFile);
+        try (Opening given = Opening.read(accountsFile, Spellings.of(genesis), cluster.dir())) {
+            if (!given.state().equals(genesis.opening()))
+                throw mismatch(cluster, "other opening balances than " + accountsFile);
         }
     }
 

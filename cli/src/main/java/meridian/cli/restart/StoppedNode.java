@@ -19,7 +19,6 @@ import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
-import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.StoppedReplica;
@@ -62,7 +61,7 @@ final class StoppedNode implements AutoCloseable {
                 platform,
                 cluster.genesis(),
                 Ed25519.SCHEME,
-                () -> Files.exists(opening) ? PublicFiles.read(opening, OpeningBalances::fromBytes) : null,
+                () -> Files.exists(opening) ? PublicFiles.openingBalances(opening) : null,
                 this::await);
     }
 

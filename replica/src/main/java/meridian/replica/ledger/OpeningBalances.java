@@ -2,48 +2,75 @@ package meridian.replica.ledger;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import java.nio.ByteBuffer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.OpeningState;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.MalformedException;
-import meridian.protocol.wire.Reader;
-import meridian.protocol.wire.Writer;
 import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.AccountTable;
 import meridian.replica.ledger.tree.RecordTree;
 
 /// The accounts at height 0, as ascending runs of consecutive accounts with one balance. So a generated ledger of
 /// any size takes a few hundred bytes, and a real one twenty for each account.
+///
+/// They are streamed from their source on each use, and checked again, since a file may have changed.
 public final class OpeningBalances {
-    public static final int MAX_RUNS = 100_000_000;
+    public static final long MAX_ACCOUNTS = 1_000_000_000;
 
-    private static final String FORMAT = "meridian-opening/1";
-    private static final int RUN_BYTES = 20;
+    private static final int RUNS_PER_REPORT = 1 << 16;
 
-    private final byte[] bytes;
-    private final OpeningState state;
+    /// Gives the bytes of the file from their start, as often as it is asked.
+    @FunctionalInterface
+    public interface Source {
+        InputStream open() throws IOException;
+    }
 
     @FunctionalInterface
     private interface RunSink {
-        void run(long firstKey, int count, long balance);
+        void run(long firstKey, int count, long balance) throws IOException;
     }
 
-    private OpeningBalances(byte[] bytes) {
-        this.bytes = bytes;
-        var totals = new Totals();
-        forEachRun(bytes, totals);
-        this.state = new OpeningState(
-                totals.accounts, totals.supply, Hash.at(Sha256.digest().digest(bytes), 0));
+    @FunctionalInterface
+    private interface Runs {
+        void listTo(RunSink sink) throws IOException;
     }
 
-    /// Reads what [#toBytes] gave, and keeps the array.
+    private final Source source;
+    private final OpeningState state;
+
+    private OpeningBalances(Source source, OpeningState state) {
+        this.source = source;
+        this.state = state;
+    }
+
+    /// Reads what [#writeTo] gave.
     ///
     /// @throws MalformedException if it is anything else
+    public static OpeningBalances read(Source source) throws IOException {
+        return new OpeningBalances(source, scan(source, (_, _, _) -> {}));
+    }
+
+    /// Like [#read], and keeps the array.
     public static OpeningBalances fromBytes(byte[] bytes) {
-        return new OpeningBalances(bytes);
+        try {
+            return read(() -> new ByteArrayInputStream(bytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /// Spreads the accounts evenly over the banks, numbered from 1. The first banks get any remainder.
@@ -55,12 +82,34 @@ public final class OpeningBalances {
 
     /// So many accounts in each bank, numbered from 1.
     public static OpeningBalances generated(int[] counts, long balance) {
-        var out = new Writer().text(FORMAT);
-        for (int bank = 0; bank < counts.length; bank++) {
-            if (counts[bank] > 0)
-                out.i64(AccountId.key(bank, 1)).u32(counts[bank]).u64(balance);
+        return fromBytes(encode(counts.length, sink -> {
+            for (int bank = 0; bank < counts.length; bank++) {
+                if (counts[bank] > 0) sink.run(AccountId.key(bank, 1), counts[bank], balance);
+            }
+        }));
+    }
+
+    /// Writes what one [Builder] would have made of the accounts of several. It leaves the parts' streams open.
+    ///
+    /// @param progress hears now and then how many accounts are done
+    /// @throws RepeatedAccountException if two parts share one
+    public static void merge(List<Source> parts, OutputStream to, LongConsumer progress) throws IOException {
+        var heads = new PriorityQueue<OpeningRuns.Cursor>(Comparator.comparingLong(cursor -> cursor.firstKey));
+        for (Source part : parts) {
+            var cursor = new OpeningRuns.Cursor(part.open());
+            if (cursor.next()) heads.add(cursor);
         }
-        return new OpeningBalances(out.toBytes());
+        var out = new OpeningRuns.Output(to);
+        long lastKey = -1;
+        for (long done = 1; !heads.isEmpty(); done++) {
+            OpeningRuns.Cursor lowest = heads.remove();
+            if (lowest.firstKey == lastKey) throw new RepeatedAccountException(lastKey);
+            lastKey = lowest.firstKey;
+            out.add(lowest.firstKey, lowest.count, lowest.balance);
+            if (lowest.next()) heads.add(lowest);
+            if (done % RUNS_PER_REPORT == 0) progress.accept(done);
+        }
+        out.flush();
     }
 
     /// What the genesis says of these balances.
@@ -68,26 +117,58 @@ public final class OpeningBalances {
         return state;
     }
 
-    /// The file's content, which the caller must not change.
+    public void writeTo(OutputStream to) throws IOException {
+        var out = new OpeningRuns.Output(to);
+        listTo(out::add);
+        out.flush();
+    }
+
+    /// What [#writeTo] gives, for a ledger that is small enough.
     public byte[] toBytes() {
-        return bytes;
+        return encode(0, this::listTo);
     }
 
     RecordTree toTree(int banks) {
         var tree = new RecordTree(Table.ACCOUNTS.recordBytes());
         var table = new AccountTable(tree);
-        forEachRun(bytes, (firstKey, count, balance) -> {
-            require(AccountId.bankOf(firstKey) < banks, "the opening balances name a bank that the genesis lacks");
-            table.coverBanks(AccountId.bankOf(firstKey) + 1);
-            table.append(firstKey, count, balance);
-        });
+        try {
+            listTo((firstKey, count, balance) -> {
+                require(AccountId.bankOf(firstKey) < banks, "the opening balances name a bank that the genesis lacks");
+                table.coverBanks(AccountId.bankOf(firstKey) + 1);
+                table.append(firstKey, count, balance);
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read the opening balances: " + e.getMessage(), e);
+        }
         return tree;
     }
 
-    private static void forEachRun(byte[] bytes, RunSink sink) {
-        var in = new Reader(bytes);
-        require(in.text(FORMAT.length()).equals(FORMAT), "not a file of the format " + FORMAT);
-        while (in.remaining() > 0) sink.run(in.u64(), in.u32(), in.u64());
+    private void listTo(RunSink sink) throws IOException {
+        require(scan(source, sink).equals(state), "the opening balances changed while they were being read");
+    }
+
+    private static OpeningState scan(Source source, RunSink sink) throws IOException {
+        var totals = new Totals();
+        MessageDigest digest = Sha256.newDigest();
+        try (var in = new DigestInputStream(source.open(), digest)) {
+            for (var run = new OpeningRuns.Cursor(in); run.next(); ) {
+                totals.run(run.firstKey, run.count, run.balance);
+                sink.run(run.firstKey, run.count, run.balance);
+            }
+        }
+        return new OpeningState(totals.accounts, totals.supply, Hash.of(digest.digest()));
+    }
+
+    private static byte[] encode(int expectedRuns, Runs runs) {
+        var bytes = new ByteArrayOutputStream(OpeningRuns.bytesFor(expectedRuns));
+        var out = new OpeningRuns.Output(bytes);
+        try {
+            runs.listTo(out::add);
+            out.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
     }
 
     private static final class Totals implements RunSink {
@@ -99,6 +180,7 @@ public final class OpeningBalances {
         public void run(long firstKey, int count, long balance) {
             require(firstKey > lastKey && count > 0, "the opening accounts are not in ascending order");
             require(count - 1 <= AccountId.MAX_NUMBER - AccountId.numberOf(firstKey), "an account number is too large");
+            require(balance >= 0, "an opening balance cannot be negative");
             require(balance <= (Long.MAX_VALUE - supply) / count, "the opening balances add up to more than 2^63 - 1");
             lastKey = firstKey + count - 1;
             accounts += count;
@@ -120,7 +202,7 @@ public final class OpeningBalances {
         }
     }
 
-    /// Collects accounts in any order. The same accounts give the same bytes, whatever their order.
+    /// Collects accounts in memory, in any order. The same accounts give the same bytes, whatever their order.
     public static final class Builder {
         private long[] keys = new long[16];
         private long[] balances = new long[16];
@@ -128,7 +210,6 @@ public final class OpeningBalances {
 
         public Builder add(AccountId account, long balance) {
             require(balance >= 0, "an opening balance cannot be negative");
-            require(size < MAX_RUNS, "too many opening accounts");
             if (size == keys.length) {
                 keys = Arrays.copyOf(keys, 2 * size);
                 balances = Arrays.copyOf(balances, 2 * size);
@@ -145,15 +226,14 @@ public final class OpeningBalances {
         public OpeningBalances build() {
             long[] sorted = Arrays.copyOf(keys, size);
             Arrays.sort(sorted);
-            byte[] header = new Writer().text(FORMAT).toBytes();
-            var out = ByteBuffer.allocate(header.length + size * RUN_BYTES).put(header);
+            var inOrder = new long[size];
             for (int i = 0; i < size; i++) {
                 if (i > 0 && sorted[i] == sorted[i - 1]) throw new RepeatedAccountException(sorted[i]);
-                int position = sorted[i] == keys[i] ? i : Arrays.binarySearch(sorted, keys[i]);
-                out.position(header.length + position * RUN_BYTES);
-                out.putLong(keys[i]).putInt(1).putLong(balances[i]);
+                inOrder[sorted[i] == keys[i] ? i : Arrays.binarySearch(sorted, keys[i])] = balances[i];
             }
-            return new OpeningBalances(out.array());
+            return fromBytes(encode(size, sink -> {
+                for (int i = 0; i < sorted.length; i++) sink.run(sorted[i], 1, inOrder[i]);
+            }));
         }
     }
 }

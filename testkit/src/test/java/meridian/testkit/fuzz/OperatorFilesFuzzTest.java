@@ -32,7 +32,7 @@ class OperatorFilesFuzzTest {
         var samples = Fuzzer.bytes(
                 "account,balance\nB01-1,10.00\nB02-1,0\n", "\uFEFFAccount;Balance;Currency\r\nB01-7;1.250,00;EUR\r\n");
         Fuzzer.text(samples, MalformedException.class, input -> {
-            var balances = Opening.read(Files.write(folder.resolve("opening.csv"), input), spellings)
+            var balances = Opening.read(Files.write(folder.resolve("opening.csv"), input), spellings, folder)
                     .balances();
             assertEquals(
                     balances.state(),

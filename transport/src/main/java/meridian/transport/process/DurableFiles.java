@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
 import java.nio.file.FileAlreadyExistsException;
@@ -21,17 +22,27 @@ import java.util.stream.Stream;
 public final class DurableFiles {
     private static final int MAX_LINKS = 40;
 
+    /// A file's bytes, which may be too many for memory.
+    @FunctionalInterface
+    public interface Content {
+        void writeTo(OutputStream out) throws IOException;
+    }
+
     private DurableFiles() {}
 
     /// Writes a file that must not exist. A crash or a full disk leaves all of it or none, so it can be tried again.
     public static void write(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
         if (Files.exists(file, NOFOLLOW_LINKS)) throw new FileAlreadyExistsException(file.toString());
-        publish(draftOf(file), file, content, attributes);
+        publish(draftOf(file), file, out -> out.write(content), attributes);
     }
 
     /// In one step: a reader or a crash sees the old content or the new. A symbolic link stays, and its target gets the
     /// content, so a secret that is linked into a vault never leaves it. One writer at a time.
     public static void replace(Path file, byte[] content, FileAttribute<?>... attributes) throws IOException {
+        replace(file, out -> out.write(content), attributes);
+    }
+
+    public static void replace(Path file, Content content, FileAttribute<?>... attributes) throws IOException {
         Path target = targetOf(file);
         publish(draftOf(target), target, content, attributes, ATOMIC_MOVE);
     }
@@ -39,7 +50,7 @@ public final class DurableFiles {
     /// The same in a folder where others write, even to this file. It replaces a link, which anyone may have aimed.
     public static void replaceAmongOthers(Path file, byte[] content) throws IOException {
         Path draft = file.toAbsolutePath().resolveSibling("." + UUID.randomUUID() + ".new");
-        publish(draft, file, content, new FileAttribute<?>[0], ATOMIC_MOVE);
+        publish(draft, file, out -> out.write(content), new FileAttribute<?>[0], ATOMIC_MOVE);
     }
 
     /// Where a symbolic link leads in the end, even if nothing is there. Any other path is its own target.
@@ -59,14 +70,17 @@ public final class DurableFiles {
     }
 
     private static void publish(
-            Path draft, Path file, byte[] content, FileAttribute<?>[] attributes, CopyOption... renaming)
+            Path draft, Path file, Content content, FileAttribute<?>[] attributes, CopyOption... renaming)
             throws IOException {
         // An earlier draft may have other permissions.
         Files.deleteIfExists(draft);
         try {
-            sync(Files.write(Files.createFile(draft, attributes), content, WRITE));
+            try (OutputStream out = Files.newOutputStream(Files.createFile(draft, attributes), WRITE)) {
+                content.writeTo(out);
+            }
+            sync(draft);
             Files.move(draft, file, renaming);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             var _ = draft.toFile().delete();
             throw e;
         }
