@@ -66,6 +66,11 @@ def link_up(port: Port) -> None:
         link set eth0 arp off up\n""")
 
 
+def cut_off(ports: Iterable[Port]) -> None:
+    """From now on these hosts hear nobody, and nobody hears them."""
+    _ip(*(f"rule add priority 1 {way} blackhole" for port in ports for way in (f"iif {port.link}", f"to {port.address}")))
+
+
 def unplug(port: Port) -> None:
     """No peer hears that the host's connections close."""
     _ip(f"link delete {port.link}", f"netns delete {port.link}")

@@ -59,10 +59,8 @@ class Sites:
     def end(self, name: str, number: signal.Signals) -> None:
         os.kill(self.pids.pop(name), number)
 
-    def darkness(self, names: list[str]) -> list[str]:
-        """The rules by which these hear nobody, and nobody hears them."""
-        dark, everyone = [self._ports[self.hosts[name]] for name in names], self._ports.values()
-        return [network.block(dark, everyone), network.block(everyone, dark)]
+    def cut_off(self, names: list[str]) -> None:
+        network.cut_off(self._ports[self.hosts[name]] for name in names)
 
     def spawn(self, label: str, host: str, *words: object) -> subprocess.Popen[bytes]:
         """Runs a command on a host. Its output goes to `LABEL.out`."""

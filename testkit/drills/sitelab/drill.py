@@ -1,5 +1,4 @@
 """One run: the load, the fault in the middle of it, and what one member saw meanwhile."""
-import contextlib
 import json
 import shlex
 import signal
@@ -7,7 +6,6 @@ import subprocess
 import time
 from argparse import Namespace
 
-from hostlab import network
 from hostlab.geography import SITE_NAMES
 from hostlab.shell import say, wait_for
 from loaded_cluster import INTO_TURN_S, await_turn
@@ -37,18 +35,17 @@ class Drill:
         say("Measuring")
         run.samples.append(Sample(sites.pids))
         end_s = self._options.seconds - LAST_SAMPLE_EARLY_S
-        with contextlib.ExitStack() as faults:
-            if self._options.fault != "none":
-                self._watch_until(self._options.at)
-                run.samples.append(Sample(sites.pids))
-                self._strike(faults)
-                if self._now_s() > end_s:
-                    raise SystemExit("sites: the leader's turn came only after the load; give more --seconds")
-            self._watch_until(end_s)
+        if self._options.fault != "none":
+            self._watch_until(self._options.at)
             run.samples.append(Sample(sites.pids))
-            say("Checking")
-            for bench in benches:
-                bench.wait(PATIENCE_S)
+            self._strike()
+            if self._now_s() > end_s:
+                raise SystemExit("sites: the leader's turn came only after the load; give more --seconds")
+        self._watch_until(end_s)
+        run.samples.append(Sample(sites.pids))
+        say("Checking")
+        for bench in benches:
+            bench.wait(PATIENCE_S)
         run.check_s = self._now_s() - self._options.seconds
         if not (result := (sites.work / "bench-1.out").read_text()):
             raise SystemExit("sites: bench gave no result: " + sites.notes_of("bench-1"))
@@ -82,7 +79,7 @@ class Drill:
             raise SystemExit("sites: the load did not begin: " + sites.notes_of("bench-1"))
         return list(benches.values())
 
-    def _strike(self, faults: contextlib.ExitStack) -> None:
+    def _strike(self) -> None:
         sites, options, seats = self._sites, self._options, self._sites.geography.members
         is_dark = options.fault == "dark"
         wanted = options.site or [SITE_NAMES[site] for site, count in enumerate(seats) if count == max(seats) or not is_dark]
@@ -98,7 +95,7 @@ class Drill:
         if leader not in struck:
             raise SystemExit(f"sites: the turn passed to {leader} before the fault could be dealt; the machine is too busy")
         if is_dark:
-            faults.enter_context(network.filtered(*sites.darkness(struck)))
+            sites.cut_off(struck)
         else:
             sites.end(leader, signal.SIGKILL)
         self._run.struck = struck
