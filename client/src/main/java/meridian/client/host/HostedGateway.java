@@ -4,7 +4,9 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +55,7 @@ public final class HostedGateway implements AutoCloseable {
     private final Gateway gateway;
     private final HoldBook holds;
     private final DayBook days;
+    private final List<Runnable> closers = new ArrayList<>();
     private final Roster given;
     /// The last roster that it has proven in any life, or else the given one.
     private volatile Roster known;
@@ -167,6 +170,11 @@ public final class HostedGateway implements AutoCloseable {
         loop.post(() -> network.update(known));
     }
 
+    /// Has [#close] run this before it gives the data folder up.
+    public synchronized void closeFirst(Runnable closer) {
+        closers.add(closer);
+    }
+
     /// Begins what [#close] begins with, so that several gateways can do it together.
     synchronized CompletableFuture<?> handOver() {
         if (closed || failure.isDone()) return CompletableFuture.completedFuture(true);
@@ -187,6 +195,7 @@ public final class HostedGateway implements AutoCloseable {
         network.close();
         loop.close();
         gateway.stop();
+        closers.forEach(Runnable::run);
         holds.close();
         days.close();
         backups.close();

@@ -8,14 +8,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.ReentrantLock;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.port.ObjectStoreException;
 import org.jspecify.annotations.Nullable;
 
 /// Restores a gateway's store when it has no index, and then backs it up again and again. Only the restore waits for
-/// the object store: backups have a thread of their own, which nobody waits for.
+/// the object store: backups run on another thread, which nobody waits for.
 public final class AutomaticBackups implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(AutomaticBackups.class.getName());
     private static final Duration RESTORE_PATIENCE = Duration.ofSeconds(20);
@@ -25,7 +26,7 @@ public final class AutomaticBackups implements AutoCloseable {
     private final BackupOwner owner;
     private final Duration interval;
     private final BackupShelf shelf;
-    private final Semaphore dueEarly = new Semaphore(0);
+    private final Chores chores = new Chores();
     private volatile Signer key;
     private volatile @Nullable BackupWriter writer;
     private volatile @Nullable String problem;
@@ -34,7 +35,13 @@ public final class AutomaticBackups implements AutoCloseable {
     /// When there was last nothing to back up, or the start.
     private volatile long emptyMillis;
 
+    /// Held during a backup.
+    private final ReentrantLock working = new ReentrantLock();
+
+    /// The one that makes a backup just now. Guarded by this.
     private @Nullable Thread thread;
+
+    private @Nullable Future<?> timer;
 
     public AutomaticBackups(BackupSettings settings, Path data, BackupOwner owner, Signer paymentKey) {
         this.data = data;
@@ -55,14 +62,16 @@ public final class AutomaticBackups implements AutoCloseable {
                 () -> BackupRestore.into(data, shelf, RESTORE_PATIENCE));
     }
 
-    public synchronized void start(RocksStore store) {
-        thread = Thread.ofPlatform().name("backup-" + owner.bank()).daemon().start(() -> run(store));
+    public void start(RocksStore store) {
+        chores.execute(() -> writer = new BackupWriter(shelf, store, data));
+        // The banks of a process start together, and should not all back up together.
+        backUpAfter(interval.toMillis() / 4 + ThreadLocalRandom.current().nextLong(interval.toMillis() + 1));
     }
 
     /// No backup that the old key signed will be trusted, so the next is made at once.
     public void signWith(Signer paymentKey) {
         key = paymentKey;
-        dueEarly.release();
+        chores.execute(this::backUpNow);
     }
 
     public BackupStatus status() {
@@ -78,30 +87,43 @@ public final class AutomaticBackups implements AutoCloseable {
 
     /// Gives up the backup under way. The one before it stays whole.
     @Override
-    public synchronized void close() {
-        closed = true;
-        if (thread == null) return;
-        thread.interrupt();
+    public void close() {
+        synchronized (this) {
+            closed = true;
+            if (timer != null) timer.cancel(false);
+            if (thread != null) thread.interrupt();
+        }
         try {
-            var _ = thread.join(CLOSE_PATIENCE);
+            if (working.tryLock(CLOSE_PATIENCE.toMillis(), MILLISECONDS)) working.unlock();
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private void run(RocksStore store) {
-        var backups = new BackupWriter(shelf, store, data);
-        writer = backups;
-        // The banks of a process start together, and should not all back up together.
-        long waitMillis = interval.toMillis() / 4 + ThreadLocalRandom.current().nextLong(interval.toMillis() + 1);
+    private synchronized void backUpAfter(long millis) {
+        if (closed) return;
+        timer = chores.after(millis, () -> {
+            backUpNow();
+            backUpAfter(interval.toMillis());
+        });
+    }
+
+    private void backUpNow() {
+        working.lock();
         try {
-            for (; !closed; waitMillis = interval.toMillis()) {
-                if (dueEarly.tryAcquire(waitMillis, MILLISECONDS)) dueEarly.drainPermits();
-                backUp(backups);
-            }
+            setThread(Thread.currentThread());
+            BackupWriter backups = writer;
+            if (!closed && backups != null) backUp(backups);
         } catch (InterruptedException _) {
             // It has been closed.
+        } finally {
+            setThread(null);
+            working.unlock();
         }
+    }
+
+    private synchronized void setThread(@Nullable Thread current) {
+        thread = current;
     }
 
     private void backUp(BackupWriter backups) throws InterruptedException {

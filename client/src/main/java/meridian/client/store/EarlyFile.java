@@ -1,7 +1,6 @@
 package meridian.client.store;
 
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -15,9 +14,10 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import meridian.client.core.port.EarlyStore;
@@ -30,8 +30,9 @@ import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
-/// The early certificates that a gateway answers from, in the slots of a file. A thread of its own writes and syncs
-/// them in groups, so a disk that hangs does not stop the gateway's loop.
+/// The early certificates that a gateway answers from, in the slots of a file. Another thread writes and syncs
+/// them in groups, so a disk that hangs does not stop the gateway's loop. One that is added several times, as by
+/// the banks that [share][EarlyShare] the file, is written once, and stays until it is removed as often.
 ///
 /// A slot has a CRC-32C, a version, a length and the certificate. One that fails its checksum is empty.
 public final class EarlyFile implements EarlyStore, AutoCloseable {
@@ -52,18 +53,32 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     private static final Comparator<Commit> AGE =
             Comparator.comparingLong(Commit::epoch).thenComparingLong(Commit::height);
 
+    private static final class Entry {
+        final Certificate<Outcome> certificate;
+        final int slot;
+        final CompletableFuture<Void> synced;
+        int holders = 1;
+
+        Entry(Certificate<Outcome> certificate, int slot, CompletableFuture<Void> synced) {
+            this.certificate = certificate;
+            this.slot = slot;
+            this.synced = synced;
+        }
+    }
+
     private final FileChannel channel;
-    private final ScheduledThreadPoolExecutor writer;
+    private final Chores writer = new Chores();
 
     // Guarded by this.
-    private final Map<Integer, Certificate<Outcome>> bySlot = new HashMap<>();
+    private final SortedMap<Long, Entry> byHeight = new TreeMap<>();
+    private final List<Entry> added = new ArrayList<>();
     private final BitSet taken = new BitSet();
-    private final BitSet added = new BitSet();
     private final BitSet removed = new BitSet();
     private CompletableFuture<Void> synced = new CompletableFuture<>();
     private @Nullable Certificate<Commit> newest;
     private boolean isWritePlanned;
     private boolean isRemovalPlanned;
+    private boolean isClosed;
 
     // Confined to the writer.
     private @Nullable Certificate<Commit> newestWritten;
@@ -77,24 +92,41 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
 
     /// @param disk lets a test put faults under the file
     EarlyFile(Path folder, UnaryOperator<FileChannel> disk) throws IOException {
-        Path file = folder.resolve(NAME);
+        Path file = in(folder);
         byte[] content = Arrays.copyOf(contentOf(file), SLOTS * SLOT_BYTES);
         // Every block is written once, so that a sync changes no metadata and needs no space.
-        if (!Files.exists(file) || Files.size(file) != content.length) DurableFiles.replace(file, content);
+        boolean isWhole = Files.exists(file) && Files.size(file) == content.length;
+        // One with several names is still that of other banks too.
+        if (!isWhole || (int) Files.getAttribute(file, "unix:nlink") > 1) DurableFiles.replace(file, content);
         for (int slot = 0; slot < SLOTS; slot++) load(slot, certificateIn(ByteBuffer.wrap(content), slot));
         channel = disk.apply(FileChannel.open(file, WRITE));
         // The last process may have died before its sync.
         channel.force(false);
-        writer = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name("early-certificates").daemon().factory());
-        writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    static Path in(Path folder) {
+        return folder.resolve(NAME);
+    }
+
+    /// Gives a folder a file with only these, and without the empty slots at its end.
+    static void replace(Path folder, List<Certificate<Outcome>> early, @Nullable Certificate<Commit> newest)
+            throws IOException {
+        var content = ByteBuffer.allocate((1 + early.size()) * SLOT_BYTES);
+        ByteBuffer first = newest == null ? null : encode(ResultCertificate.of(newest));
+        if (first != null && first.remaining() > SLOT_BYTES) throw new IOException("the newest is too large");
+        if (first != null) content.put(first);
+        for (int i = 0; i < early.size(); i++)
+            content.position((1 + i) * SLOT_BYTES).put(encode(ResultCertificate.of(early.get(i))));
+        DurableFiles.replace(in(folder), content.array());
     }
 
     private void load(int slot, @Nullable ResultCertificate stored) {
         if (stored instanceof ResultCertificate.Early(var certificate)) {
-            bySlot.put(slot, certificate);
+            var entry = new Entry(certificate, slot, CompletableFuture.completedFuture(null));
+            // A height is here twice only if one of the two had been removed.
+            if (byHeight.putIfAbsent(certificate.statement().height(), entry) != null) removed.set(slot);
             taken.set(slot);
-        } else if (stored instanceof ResultCertificate.Committed(var certificate) && isNewest(certificate)) {
+        } else if (stored instanceof ResultCertificate.Committed(var certificate) && isNewer(certificate, newest)) {
             newest = newestWritten = certificate;
             newestSlot = slot;
         }
@@ -103,60 +135,102 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     /// The early certificates in a gateway's data folder and its newest COMMIT certificate, lowest first. Their
     /// signatures are not checked. If the gateway runs, one that is just being written is left out.
     public static List<ResultCertificate> read(Path folder) throws IOException {
-        return allIn(ByteBuffer.wrap(Arrays.copyOf(contentOf(folder.resolve(NAME)), SLOTS * SLOT_BYTES)));
+        return allIn(ByteBuffer.wrap(Arrays.copyOf(contentOf(in(folder)), SLOTS * SLOT_BYTES)));
     }
 
     @Override
     public synchronized List<Certificate<Outcome>> all() {
-        return bySlot.values().stream()
-                .sorted(Comparator.comparingLong(each -> each.statement().height()))
-                .toList();
+        return byHeight.values().stream().map(entry -> entry.certificate).toList();
     }
 
     @Override
-    public synchronized @Nullable CompletableFuture<Void> add(Certificate<Outcome> certificate) {
+    public @Nullable CompletableFuture<Void> add(Certificate<Outcome> certificate) {
+        return add(certificate, 0);
+    }
+
+    /// Null also if the file has another result for that height.
+    ///
+    /// @param reserved how many slots it must leave free
+    synchronized @Nullable CompletableFuture<Void> add(Certificate<Outcome> certificate, int reserved) {
+        Commit commit = certificate.statement().commit();
+        Entry entry = byHeight.get(commit.height());
+        if (entry != null) {
+            if (!entry.certificate.statement().commit().equals(commit)) return null;
+            entry.holders++;
+            return entry.synced;
+        }
         int slot = taken.nextClearBit(1);
-        if (slot >= LAST || encode(ResultCertificate.of(certificate)).remaining() > SLOT_BYTES) return null;
+        if (slot >= LAST - reserved || encode(ResultCertificate.of(certificate)).remaining() > SLOT_BYTES) return null;
         taken.set(slot);
-        added.set(slot);
-        bySlot.put(slot, certificate);
+        added.add(new Entry(certificate, slot, synced));
+        byHeight.put(commit.height(), added.getLast());
         planWrite();
         return synced;
     }
 
+    /// Adds all of these or none, and says which once they are synced. The file must be open.
+    boolean takeAll(List<Certificate<Outcome>> early, @Nullable Certificate<Commit> committed) {
+        synchronized (this) {
+            for (int i = 0; i < early.size(); i++) {
+                if (add(early.get(i)) != null) continue;
+                early.subList(0, i).forEach(each -> remove(each.statement().height()));
+                return false;
+            }
+            if (committed != null) keepIfNewest(committed);
+        }
+        return sync();
+    }
+
     @Override
     public synchronized void keepIfNewest(Certificate<Commit> certificate) {
-        if (!isNewest(certificate)) return;
+        if (!isNewer(certificate, newest)) return;
         newest = certificate;
-        planWrite();
+        // The early certificate stands for it until its removal, which writes this one.
+        Entry early = byHeight.get(certificate.statement().height());
+        if (early == null
+                || !early.synced.isDone()
+                || !early.certificate.statement().commit().equals(certificate.statement())) planWrite();
     }
 
     @Override
     public synchronized void remove(long height) {
-        bySlot.forEach((slot, certificate) -> {
-            if (certificate.statement().height() == height) removed.set(slot);
-        });
-        bySlot.keySet().removeIf(removed::get);
-        if (isRemovalPlanned || writer.isShutdown()) return;
+        Entry entry = byHeight.get(height);
+        if (entry == null || --entry.holders > 0) return;
+        byHeight.remove(height);
+        removed.set(entry.slot);
+        if (isRemovalPlanned) return;
         isRemovalPlanned = true;
-        var _ = writer.schedule(() -> write(true), REMOVING_MILLIS, MILLISECONDS);
+        var _ = writer.after(REMOVING_MILLIS, () -> write(true));
     }
 
     @Override
     public void close() throws IOException {
-        try (channel;
-                writer) {
-            if (!writer.isShutdown())
-                CompletableFuture.runAsync(() -> write(true), writer).join();
+        synchronized (this) {
+            if (isClosed) return;
+            isClosed = true;
+        }
+        try (channel) {
+            CompletableFuture.runAsync(() -> write(true), writer::endWith).join();
         }
     }
 
-    private boolean isNewest(Certificate<Commit> certificate) {
-        return newest == null || AGE.compare(certificate.statement(), newest.statement()) > 0;
+    static boolean isNewer(Certificate<Commit> certificate, @Nullable Certificate<Commit> than) {
+        return than == null || AGE.compare(certificate.statement(), than.statement()) > 0;
+    }
+
+    /// Says whether all is on disk.
+    private boolean sync() {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            write(true);
+                            return failure == null;
+                        },
+                        writer)
+                .join();
     }
 
     private void planWrite() {
-        if (isWritePlanned || writer.isShutdown()) return;
+        if (isWritePlanned || isClosed) return;
         isWritePlanned = true;
         writer.execute(() -> write(false));
     }
@@ -170,9 +244,12 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
         Certificate<Commit> latest;
         boolean syncs;
         synchronized (this) {
-            added.stream().filter(bySlot::containsKey).forEach(slot -> slots.put(slot, bySlot.get(slot)));
+            for (Entry entry : added) {
+                if (entry.holders > 0) slots.put(entry.slot, entry.certificate);
+            }
             added.clear();
-            syncs = !slots.isEmpty() || (mustSync && (!removed.isEmpty() || !isNewestSynced));
+            boolean isBehind = !isNewestSynced || !Objects.equals(newest, newestWritten);
+            syncs = !slots.isEmpty() || (mustSync && (!removed.isEmpty() || isBehind));
             if (syncs) {
                 freed.or(removed);
                 removed.clear();

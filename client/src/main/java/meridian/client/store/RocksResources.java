@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,7 +27,7 @@ import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 
-/// The memory and options that all indexes of a process share, so that thirty gateways cost little more than one.
+/// The memory, options and files that all stores of a process share, so that many gateways cost little more than one.
 public final class RocksResources implements AutoCloseable {
     private static final long CACHE_BYTES = 384L << 20;
 
@@ -60,6 +62,8 @@ public final class RocksResources implements AutoCloseable {
             new LinkedBlockingQueue<>(LOOKAHEAD_QUEUE),
             Thread.ofPlatform().name("id-lookup-", 1).daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
+
+    private final ConcurrentMap<SharedEarlyFile.Place, SharedEarlyFile> earlyFiles = new ConcurrentHashMap<>();
 
     private final BloomFilter filter = new BloomFilter(10);
 
@@ -96,6 +100,10 @@ public final class RocksResources implements AutoCloseable {
             .setBytesPerSync(1 << 20)
             // RocksDB's list of files grows with every flush, and each backup copies it whole.
             .setMaxManifestFileSize(1 << 20)
+            // It would set 4 MB aside for that list.
+            .setManifestPreallocationSize(16 << 10)
+            // It would start 16 threads for each index that it opens.
+            .setMaxFileOpeningThreads(2)
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
@@ -109,6 +117,10 @@ public final class RocksResources implements AutoCloseable {
 
     Options options() {
         return options;
+    }
+
+    ConcurrentMap<SharedEarlyFile.Place, SharedEarlyFile> earlyFiles() {
+        return earlyFiles;
     }
 
     /// The threads that write to RocksDB.

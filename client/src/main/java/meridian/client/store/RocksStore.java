@@ -1,7 +1,5 @@
 package meridian.client.store;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -10,13 +8,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import meridian.client.core.port.EarlyStore;
 import meridian.client.core.port.GatewayStore;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.transport.process.FolderLock;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/// A gateway's store in a data folder. All writing happens on a thread of its own, which nobody waits for.
+/// A gateway's store in a data folder. All writing happens on another thread, which nobody waits for.
 public final class RocksStore implements GatewayStore, AutoCloseable {
     static final String INDEX = "index";
     static final String EVIDENCE = "evidence";
@@ -59,12 +57,17 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     private final FolderLock lock;
     private final EvidenceFolder evidenceFolder;
     private final List<byte[]> evidence;
-    private final EarlyFile early;
+    private final EarlyShare early;
     private final IndexSummary atStart;
-    private final ScheduledThreadPoolExecutor writer;
+    private final Chores writer = new Chores();
+
+    /// The banks of a process start together, and should not all flush together.
+    private final long flushPhase = ThreadLocalRandom.current().nextLong(FLUSH_MILLIS);
 
     // Confined to the writer.
     private IdTable table;
+    private boolean isSwitched;
+    private boolean isFlushPlanned;
 
     // Guarded by this.
     private @Nullable Group gathering;
@@ -83,15 +86,9 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         this.table = table;
         readable = table;
         atStart = table.summary();
-        writer = new ScheduledThreadPoolExecutor(
-                1,
-                Thread.ofPlatform().name("id-index-" + atStart.bank()).daemon().factory());
-        lock.upgraded();
-        early = new EarlyFile(folder);
-        writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-        // The banks of a process start together, and should not all flush together.
-        long firstMillis = ThreadLocalRandom.current().nextLong(FLUSH_MILLIS);
-        var _ = writer.scheduleWithFixedDelay(this::flush, firstMillis, FLUSH_MILLIS, MILLISECONDS);
+        if (!Files.exists(folder.resolve(FolderLock.FORMAT))) lock.upgraded();
+        isSwitched = Files.exists(folder.resolve(NewForms.FOLDER_MARK));
+        early = new EarlyShare(folder, atStart.ledger(), resources.earlyFiles(), isSwitched);
     }
 
     /// Opens or creates the store. An index that cannot be read is dropped, to be rebuilt from the ledger.
@@ -105,10 +102,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank, Work refill) {
         FolderLock lock = FolderLock.acquire(folder);
         // An index with no mark beside it is taken for an earlier release's.
-        if (!Files.exists(folder.resolve(INDEX))) lock.upgraded();
+        boolean isNew = !Files.exists(folder.resolve(INDEX));
+        if (isNew) lock.upgraded();
         try {
+            if (isNew) refill.run();
             IdTable table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
-            if (table.summary().isEmpty()) {
+            if (!isNew && table.summary().isEmpty()) {
                 table.close();
                 refill.run();
                 table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
@@ -130,7 +129,16 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     @Override
     public void markSwitched() {
-        later(new CompletableFuture<>(), lock::switched);
+        writer.execute(() -> {
+            if (isSwitched) return;
+            try {
+                lock.switched();
+                isSwitched = true;
+                early.share();
+            } catch (IOException e) {
+                LOG.log(Level.ERROR, "cannot bring " + folder + " to the new rules: " + e);
+            }
+        });
     }
 
     static void requireOwner(IndexSummary summary, Path folder, Hash ledger, int bank) {
@@ -193,7 +201,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         if (gathering == null) {
             var next = new Group();
             gathering = next;
-            var _ = writer.schedule(() -> write(next), GATHER_MILLIS, MILLISECONDS);
+            var _ = writer.after(GATHER_MILLIS, () -> write(next));
         }
         Group group = gathering;
         group.additions.add(addition);
@@ -283,12 +291,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     @Override
     public void close() {
         var closed = new CompletableFuture<Void>();
-        later(closed, () -> {
+        hurry();
+        writer.endWith(() -> run(closed, () -> {
             try (early) {
                 table.close();
             }
-        });
-        writer.shutdown();
+        }));
         closed.join();
         lock.close();
     }
@@ -296,7 +304,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// After every addition and task so far.
     private synchronized void later(CompletableFuture<Void> done, Work work) {
         hurry();
-        writer.execute(() -> run(done, work));
+        if (!writer.offer(() -> run(done, work)))
+            done.completeExceptionally(new IllegalStateException("the store is closed"));
     }
 
     private static void run(CompletableFuture<Void> done, Work work) {
@@ -316,6 +325,10 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             if (group.equals(gathering)) gathering = null;
         }
         run(group.written, () -> table.write(group.additions));
+        if (isFlushPlanned) return;
+        isFlushPlanned = true;
+        var _ = writer.after(
+                FLUSH_MILLIS - Math.floorMod(System.nanoTime() / 1_000_000 + flushPhase, FLUSH_MILLIS), this::flush);
     }
 
     private void replaceTable() throws RocksDBException, IOException {
@@ -328,6 +341,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     private void flush() {
+        isFlushPlanned = false;
         try {
             table.flush();
         } catch (RocksDBException | RuntimeException e) {
