@@ -34,6 +34,8 @@ const bankSchema = z.strictObject({
   gateway_key: key,
   governance_key: key,
   treasury_key: key.optional(),
+  class: z.literal("participant").optional(),
+  quotas: z.strictObject({ accounts: u64, holds: u64, bytes_per_day: u64 }).optional(),
   nodes: z.array(nodeSchema),
 });
 
@@ -92,9 +94,11 @@ function encodeGenesis({ currency, decimals, opening, parameters, banks }: z.out
 function encodeBank(bank: z.output<typeof bankSchema>): Buffer {
   const treasury = bank.treasury_key ? [bank.treasury_key] : [];
   const bic = bank.bic === undefined ? [] : [text(bank.bic)];
-  const flags = unsigned(1, bic.length + 2 * treasury.length);
+  const own = bank.quotas;
+  const quotas = own ? [own.accounts, own.holds, own.bytes_per_day].map((quota) => unsigned(8, quota)) : [];
+  const flags = unsigned(1, bic.length + 2 * treasury.length + (bank.class ? 4 : 0) + (own ? 8 : 0));
   const keys = [bank.payment_key, bank.gateway_key, bank.governance_key];
-  return join(text(bank.name), flags, ...treasury, ...bic, ...keys, list(bank.nodes, encodeNode));
+  return join(text(bank.name), flags, ...treasury, ...quotas, ...bic, ...keys, list(bank.nodes, encodeNode));
 }
 
 function encodeNode(node: z.output<typeof nodeSchema>): Buffer {

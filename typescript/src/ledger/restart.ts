@@ -20,8 +20,13 @@ const readBank = (r: Reader) => ({
 
 function readStanding(r: Reader) {
   const flags = r.u8();
-  check(flags <= 3, "unknown flags of a bank");
-  return { barred: (flags & 1) !== 0, treasuryKey: flags & 2 ? r.key() : undefined };
+  check(flags < 16 || (flags >= 24 && flags < 32), "unknown flags of a bank");
+  return {
+    barred: (flags & 1) !== 0,
+    treasuryKey: flags & 2 ? r.key() : undefined,
+    governs: (flags & 4) === 0,
+    quotas: flags & 8 ? { accounts: r.u64(), holds: r.u64(), bytesPerDay: r.u64() } : undefined,
+  };
 }
 
 const readNode = (r: Reader) => ({
@@ -66,7 +71,7 @@ export function checkRestart(restart: Restart, ledger: Buffer): void {
 }
 
 function checkApprovals({ order, roster, approvals }: Restart, ledger: Buffer): void {
-  const voters = roster.banks.filter(({ suspended }) => !suspended);
+  const voters = roster.banks.filter(({ governs, suspended }) => governs && !suspended);
   check(new Set(approvals.map(({ bank }) => bank)).size === approvals.length, "a bank approves a restart twice");
   check(3 * approvals.length > 2 * voters.length, "too few banks approve a restart");
   const message = signedBytes("restart/1", ledger, order.encoded);

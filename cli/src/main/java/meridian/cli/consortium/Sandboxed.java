@@ -44,7 +44,7 @@ final class Sandboxed {
     static List<OwnBank> enoughBanks(Cluster cluster) throws IOException {
         Roster roster = OwnNodes.stateOf(cluster).roster();
         List<OwnBank> banks = banksIn(cluster, roster);
-        if (banks.size() >= Approval.needed(roster)) return banks;
+        if (banks.size() >= Approval.needed(roster)) return banks.subList(0, Approval.needed(roster));
         throw new CommandFailure("--enact takes the governance keys of " + Approval.needed(roster) + " banks, and "
                 + cluster.dir() + " holds " + banks.size() + "; leave it out, and have the banks approve the file");
     }
@@ -52,7 +52,7 @@ final class Sandboxed {
     private static List<OwnBank> banksIn(Cluster cluster, Roster roster) throws IOException {
         var banks = new ArrayList<OwnBank>();
         var domain = cluster.genesis().domain(Ed25519.SCHEME);
-        for (Bank bank : roster.banks()) {
+        for (Bank bank : roster.governors()) {
             var own = new OwnBank(cluster, bank.name(), domain);
             if (!bank.suspended() && Files.isReadable(own.governanceKey()) && own.hasPresentKeyIn(roster))
                 banks.add(own);

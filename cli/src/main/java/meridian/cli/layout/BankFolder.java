@@ -29,6 +29,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameters;
@@ -56,7 +57,7 @@ public final class BankFolder {
         this.bank = bank;
     }
 
-    /// Makes every key, and publishes the description.
+    /// Makes every key, and publishes the description. A bank with no node asks to be a participant.
     static void describe(Path dir, String name, @Nullable String bic, List<String> nodes) throws IOException {
         List<NodePlan> plans = nodes.stream().map(BankFolder::plan).toList();
         if (plans.stream().filter(plan -> plan.role() == Role.CORE).count() > 1)
@@ -69,7 +70,9 @@ public final class BankFolder {
         }
         PublicFiles.publish(
                 dir.resolve(name + DESCRIPTION),
-                new ProcessFiles(dir).createBank(name, bic, plans).toJson());
+                new ProcessFiles(dir)
+                        .createBank(name, bic, plans, Charter.asked(!plans.isEmpty(), null))
+                        .toJson());
     }
 
     /// A folder that has been described and does not yet belong to a ledger.
@@ -172,7 +175,8 @@ public final class BankFolder {
     }
 
     private boolean isAsDescribed(Bank admitted, Roster roster) {
-        return admitted.withStanding(false, false).equals(bank.toBank(admitted.index()))
+        return admitted.withStanding(false, false)
+                        .equals(bank.toBank(admitted.index()).with(admitted.charter()))
                 && roster.nodes().stream()
                         .filter(node -> node.bank() == admitted.index())
                         .map(Node::identityKey)

@@ -42,13 +42,13 @@ public final class GenesisCommand extends CommandGroup {
             @Option(names = "--bic", paramLabel = "BIC") @Nullable String bic,
             @Option(
                             names = "--node",
-                            required = true,
                             paramLabel = "NAME=HOST:PORT[@SITE]",
                             description =
-                                    "Once for each node. The name begins with core-, standby- or watcher-. Its HTTP server takes PORT+1 on loopback. Swaps spread the seats over the sites.")
+                                    "Once for each node; with none the bank is a participant, which has only a gateway and no vote. The name begins with core-, standby- or watcher-. Its HTTP server takes PORT+1 on loopback. Swaps spread the seats over the sites.")
+                    @Nullable
                     List<String> nodes)
             throws IOException {
-        BankFolder.describe(dir.dir(), bank, bic, nodes);
+        BankFolder.describe(dir.dir(), bank, bic, nodes == null ? List.of() : nodes);
     }
 
     @Command(description = "Step 2: build the genesis from every bank's description, and sign its hash.")

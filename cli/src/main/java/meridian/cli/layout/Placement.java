@@ -18,7 +18,12 @@ import meridian.protocol.roster.Location;
 /// The base port is kept for a benchmark's hosts to meet at. Each process then has three: for its peers, for HTTP,
 /// and a spare.
 record Placement(
-        int basePort, List<Spot> nodes, List<Spot> gateways, List<Spot> spares, Map<String, String> sitesByHost) {
+        int governors,
+        int basePort,
+        List<Spot> nodes,
+        List<Spot> gateways,
+        List<Spot> spares,
+        Map<String, String> sitesByHost) {
     static final String LOOPBACK = "127.0.0.1";
     private static final String ONLY_SITE = "main";
     private static final int PORTS_PER_PROCESS = 3;
@@ -46,7 +51,7 @@ record Placement(
             List<List<String>> owners = switch (kind) {
                 case CORE -> inTurn(names, 0, size.cores());
                 case STANDBY -> inTurn(names, size.cores(), size.standbys());
-                case WATCHER -> inTurn(names, voters, size.watchers());
+                case WATCHER -> inTurn(names.subList(0, size.governors()), voters, size.watchers());
                 case GATEWAY -> byLoad(names, size.shares().work(names.size()), size.gateways());
             };
             for (int i = 0; i < owners.size(); i++) {
@@ -66,7 +71,12 @@ record Placement(
             all.add(new Spot(name, ProcessKind.GATEWAY, writer.banks(), address));
         }
         var placement = new Placement(
-                basePort, all.subList(0, nodes), all.subList(nodes, writers), all.subList(writers, processes), sites);
+                size.governors(),
+                basePort,
+                all.subList(0, nodes),
+                all.subList(nodes, writers),
+                all.subList(writers, processes),
+                sites);
         placement.checkSites(hosts);
         return placement;
     }

@@ -23,6 +23,7 @@ import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Role;
 import meridian.replica.signing.SigningRecord;
@@ -63,11 +64,13 @@ final class ProcessFiles {
         this.dir = dir;
     }
 
-    SignedDescription createBank(String bank, @Nullable String bic, List<NodePlan> plans) throws IOException {
+    SignedDescription createBank(String bank, @Nullable String bic, List<NodePlan> plans, Charter charter)
+            throws IOException {
         Names.checkBank(bank);
         Names.checkBic(bic);
         for (NodePlan plan : plans) SecretFiles.createFolder(dir.resolve(plan.name()));
-        BankSecrets secrets = BankSecrets.create(bank, bic, plans, this::createVotingKey, Ed25519.SCHEME, random);
+        BankSecrets secrets = BankSecrets.create(bank, bic, plans, this::createVotingKey, Ed25519.SCHEME, random)
+                .asking(charter, Ed25519.SCHEME);
         Path folder = dir.resolve(BANKS, bank);
         SecretFiles.createFolder(folder);
         KeyFile.write(folder.resolve(PAYMENT_KEY), secrets.paymentSeed());

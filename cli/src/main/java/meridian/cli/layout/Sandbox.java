@@ -16,7 +16,10 @@ import meridian.cli.cluster.ProcessKind;
 import meridian.cli.layout.Placement.Spot;
 import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.SignedDescription;
+import meridian.protocol.roster.Charter;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
+import meridian.protocol.roster.Quotas;
 import meridian.protocol.roster.Role;
 import meridian.server.http.HttpSettings;
 import meridian.transport.process.SecretFiles;
@@ -28,6 +31,7 @@ final class Sandbox {
     static final String BANKS = ProcessFiles.BANKS;
     static final String CERTIFICATE = "http.crt";
     static final String CERTIFICATE_KEY = "http.key";
+    private static final long ACCOUNTS_OF_THE_LARGEST = 1_500_000;
     private static final Duration CROWDED_TICK = Duration.ofMillis(20);
 
     private final Path dir;
@@ -72,12 +76,23 @@ final class Sandbox {
     }
 
     private void writeGenesis(Opening opening) throws IOException {
-        List<SignedDescription> founders = AtOnce.map(opening.spellings().banks(), this::createBank);
+        List<String> banks = opening.spellings().banks();
+        List<SignedDescription> founders =
+                AtOnce.map(banks, bank -> createBank(bank, charterOf(banks.indexOf(bank), banks.size())));
         BankFolder.writeGenesis(dir, opening, Parameters.defaults(), founders);
     }
 
-    private SignedDescription createBank(String bank) throws IOException {
-        SignedDescription description = files.createBank(bank, null, plansOf(bank));
+    /// Among participants the first bank is a national scheme's largest, for which an equal share is too little.
+    private Charter charterOf(int index, int banks) {
+        int governors = placement.governors();
+        if (index > 0 || governors == banks) return Charter.asked(index < governors, null);
+        long accounts = Math.max(ACCOUNTS_OF_THE_LARGEST, Parameter.NEW_ACCOUNTS.byDefault() / governors);
+        return Charter.asked(
+                true, new Quotas(accounts, Parameter.OPEN_HOLDS.byDefault() / governors, Quotas.USUAL_BYTES));
+    }
+
+    private SignedDescription createBank(String bank, Charter charter) throws IOException {
+        SignedDescription description = files.createBank(bank, null, plansOf(bank), charter);
         files.createTokens(bank);
         return description;
     }

@@ -36,6 +36,14 @@ final class SandboxOptions {
     Integer banks;
 
     @Option(
+            names = "--governors",
+            paramLabel = "N",
+            description =
+                    "The first N banks govern and own the nodes, and the rest have only a gateway (default: 30, at most 64).")
+    @Nullable
+    Integer governors;
+
+    @Option(
             names = "--shares",
             paramLabel = "rank|national",
             description =
@@ -82,6 +90,7 @@ final class SandboxOptions {
         int bankCount = banks();
         return new Size(
                 bankCount,
+                requireNonNullElse(governors, Math.min(bankCount, Size.USUAL_BANKS)),
                 requireNonNullElse(cores, Size.USUAL_CORES),
                 requireNonNullElse(standbys, 7),
                 requireNonNullElse(watchers, 40),
@@ -113,6 +122,7 @@ final class SandboxOptions {
         Genesis genesis = cluster.genesis();
         match(cluster, "--accounts", accounts, cluster.file().accounts());
         match(cluster, "--banks", banks, genesis.founders().size());
+        match(cluster, "--governors", governors, genesis.roster().governors().size());
         match(cluster, "--cores", cores, count(cluster, ProcessKind.CORE));
         match(cluster, "--standbys", standbys, count(cluster, ProcessKind.STANDBY));
         match(cluster, "--watchers", watchers, count(cluster, ProcessKind.WATCHER));

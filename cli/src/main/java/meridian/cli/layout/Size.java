@@ -7,8 +7,17 @@ import meridian.protocol.roster.Roster;
 
 /// How many banks and processes a sandbox has.
 ///
+/// @param governors how many of the banks, from the first, govern and own the nodes
 /// @param spares each gateway process has a twin, which gives its banks a second gateway
-public record Size(int banks, int cores, int standbys, int watchers, int gateways, boolean spares, BankShares shares) {
+public record Size(
+        int banks,
+        int governors,
+        int cores,
+        int standbys,
+        int watchers,
+        int gateways,
+        boolean spares,
+        BankShares shares) {
     public static final int USUAL_BANKS = 30;
     public static final int USUAL_CORES = 7;
 
@@ -17,9 +26,15 @@ public record Size(int banks, int cores, int standbys, int watchers, int gateway
 
     public Size {
         require(banks >= 1 && banks <= Roster.MAX_BANKS, "there are 1 to " + Roster.MAX_BANKS + " banks");
+        require(
+                governors >= 1 && governors <= Math.min(banks, Roster.MAX_GOVERNORS),
+                "1 to " + Math.min(banks, Roster.MAX_GOVERNORS) + " of the banks govern");
         require(cores >= 4 && cores % 3 == 1, "a committee has 3f+1 members: 4, 7, 10 and so on");
         require(standbys >= 0 && watchers >= 0, "the number of standbys or watchers cannot be negative");
-        require((long) cores + standbys <= banks, "each core node and standby needs a bank of its own, of " + banks);
+        require(
+                (long) cores + standbys <= governors,
+                "each core node and standby needs a bank of its own, of " + governors
+                        + (governors < banks ? " that govern; see --governors" : ""));
         require(gateways >= 1 && gateways <= banks, "there is at least one gateway, and at most one for each bank");
         long processes = (long) cores + standbys + watchers + (spares ? 2L : 1L) * gateways;
         require(processes <= MAX_PROCESSES, "a sandbox has at most " + MAX_PROCESSES + " processes");

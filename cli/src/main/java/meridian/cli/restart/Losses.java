@@ -37,6 +37,12 @@ final class Losses {
         List<String> reporters =
                 plan.reports().stream().map(signed -> signed.report().bank()).toList();
         review(plan.dropped(), reporters);
+        int silent = Doubt.silentParticipants(plan);
+        if (silent > 0) {
+            Terminal.note(
+                    silent
+                            + " of the participants have not reported, and are not awaited. Their newest certificates rest on the members' disks, and on the heights that the others saw");
+        }
         List<String> unheard = Doubt.unheard(plan);
         if (unheard.isEmpty()) return;
         String doubt = String.join(", ", unheard) + " may hold a certificate that no report shows";

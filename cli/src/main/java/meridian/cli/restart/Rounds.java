@@ -226,7 +226,7 @@ final class Rounds {
                     + ". Next: their banks sign, or one bank plans again with other members");
         }
         List<String> signers = accepted.stream().map(Approval::bank).toList();
-        List<String> absent = roster.banks().stream()
+        List<String> absent = roster.governors().stream()
                 .map(Bank::name)
                 .filter(bank -> !signers.contains(bank))
                 .toList();

@@ -48,7 +48,7 @@ class PlacementTest {
 
     private static Placement place(int gateways, List<String> hosts, Map<String, String> sites) {
         return Placement.of(
-                new Size(30, 4, 0, 0, gateways, true, BankShares.RANK),
+                new Size(30, 30, 4, 0, 0, gateways, true, BankShares.RANK),
                 9100,
                 kind -> kind == ProcessKind.GATEWAY ? hosts : HOSTS,
                 sites);

@@ -2,6 +2,7 @@ package meridian.protocol.act;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import meridian.protocol.agent.AgentEntry;
@@ -15,6 +16,7 @@ import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Quotas;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -36,6 +38,9 @@ public sealed interface Change extends Writable {
             .with(11, MoveNode.class, in -> new MoveNode(Names.read(in), Address.read(in)))
             .with(12, RestNode.class, in -> new RestNode(Names.read(in), in.bool()))
             .with(20, Resize.class, in -> new Resize(in.u8()))
+            .with(15, AdmitBanks.class, in -> new AdmitBanks(in.list(Roster.MAX_BANKS, BankDescription::read)))
+            .with(16, SetClass.class, in -> new SetClass(Names.read(in), in.bool()))
+            .with(17, SetQuotas.class, in -> new SetQuotas(Names.read(in), Quotas.read(in)))
             .with(13, LocateNode.class, in -> new LocateNode(Names.read(in), Location.read(in)))
             .with(
                     14,
@@ -89,6 +94,88 @@ public sealed interface Change extends Writable {
         @Override
         public void write(Writer out) {
             out.put(bank);
+        }
+    }
+
+    /// Admits all of these banks or none, from version 3 of the rules.
+    record AdmitBanks(List<BankDescription> banks) implements Change {
+        /// Of the descriptions, which leaves an act room for its approvals. That is about 340 participants.
+        public static final int MAX_BYTES = 48 << 10;
+
+        public AdmitBanks {
+            banks = List.copyOf(banks);
+            require(!banks.isEmpty(), "there is no bank to admit");
+            require(
+                    banks.stream().mapToInt(bank -> bank.encoded().length).sum() <= MAX_BYTES,
+                    "too many banks for one proposal");
+        }
+
+        /// As few changes as admit them all, in this order.
+        public static List<AdmitBanks> inParts(List<BankDescription> banks) {
+            var parts = new ArrayList<AdmitBanks>();
+            int first = 0;
+            int bytes = 0;
+            for (int i = 0; i < banks.size(); i++) {
+                int size = banks.get(i).encoded().length;
+                if (bytes + size > MAX_BYTES) {
+                    parts.add(new AdmitBanks(banks.subList(first, i)));
+                    first = i;
+                    bytes = 0;
+                }
+                bytes += size;
+            }
+            parts.add(new AdmitBanks(banks.subList(first, banks.size())));
+            return parts;
+        }
+
+        @Override
+        public String describe() {
+            return "admit " + banks.size() + " banks, from " + banks.getFirst().name() + " to "
+                    + banks.getLast().name() + " (list " + Sha256.of("admitted-banks/1", this) + ")"
+                    + banks.stream()
+                            .filter(bank ->
+                                    bank.charter().governs() || bank.charter().quotas() != null)
+                            .map(bank -> ", among them " + bank.name()
+                                    + (bank.charter().governs() ? " as a governor" : "") + askedBy(bank))
+                            .collect(Collectors.joining());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.list(banks);
+        }
+    }
+
+    /// A governor becomes a participant only once it has no node. Its quotas stay.
+    record SetClass(String bank, boolean governs) implements Change {
+        public SetClass {
+            Names.checkBank(bank);
+        }
+
+        @Override
+        public String describe() {
+            return "make " + bank + (governs ? " a governor" : " a participant");
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.text(bank).bool(governs);
+        }
+    }
+
+    record SetQuotas(String bank, Quotas quotas) implements Change {
+        public SetQuotas {
+            Names.checkBank(bank);
+        }
+
+        @Override
+        public String describe() {
+            return "allow " + bank + " " + quotas.describe();
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.text(bank).put(quotas);
         }
     }
 
@@ -318,8 +405,14 @@ public sealed interface Change extends Writable {
         }
     }
 
+    private static String askedBy(BankDescription bank) {
+        Quotas quotas = bank.charter().quotas();
+        return (bank.charter().governs() ? "" : " as a participant")
+                + (quotas == null ? "" : " (allowed " + quotas.describe() + ")");
+    }
+
     private static String withNodes(BankDescription bank) {
-        return bank.name() + " with the governance key " + bank.governanceKey()
+        return bank.name() + askedBy(bank) + " with the governance key " + bank.governanceKey()
                 + (bank.treasuryKey() == null ? ", no treasury key" : ", the treasury key " + bank.treasuryKey())
                 + ", the payment key " + bank.paymentKey() + ", the gateway key " + bank.gatewayKey()
                 + (bank.bic() == null ? ", no BIC" : ", the BIC " + bank.bic())

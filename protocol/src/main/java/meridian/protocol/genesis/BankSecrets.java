@@ -13,6 +13,7 @@ import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Role;
@@ -76,6 +77,12 @@ public record BankSecrets(
                 nodes);
         return new BankSecrets(
                 SignedDescription.sign(bank, governor, scheme), payment, gateway, governance, treasury, identitySeeds);
+    }
+
+    /// The same keys, with a description that asks for this class and these quotas.
+    public BankSecrets asking(Charter charter, SignatureScheme scheme) {
+        var signed = SignedDescription.sign(description.bank().with(charter), scheme.signer(governanceSeed), scheme);
+        return new BankSecrets(signed, paymentSeed, gatewaySeed, governanceSeed, treasurySeed, identitySeeds);
     }
 
     public static byte[] newSeed(RandomGenerator random) {

@@ -16,6 +16,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameters;
@@ -90,8 +91,12 @@ public final class Genesis implements Writable {
             Parameters parameters,
             List<SignedDescription> banks,
             SignatureScheme scheme) {
+        Roster.requireRoomFor(banks.size());
         var founders = banks.stream().map(bank -> bank.verified(scheme)).toList();
         var genesis = new Genesis(LATEST_FORMAT, LATEST_RULES, currency, decimals, opening, parameters, founders);
+        genesis.roster.requireFewGovernors();
+        if (founders.stream().anyMatch(bank -> !bank.charter().equals(Charter.EQUAL)))
+            genesis.roster.requireQuotasToFit();
         genesis.roster.keys().forEach(key -> require(scheme.isValidKey(key), key + " is not a usable key"));
         for (BankDescription founder : founders) {
             require(

@@ -84,7 +84,7 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
                 .toList();
     }
 
-    /// Refuses unless more than two thirds of the banks of that epoch approve.
+    /// Refuses unless more than two thirds of the governors of that epoch approve.
     void check(EpochChain chain) {
         Roster roster = banks.verified(chain);
         require(roster.committee().epoch() == order.epoch(), "the restart is approved by the banks of another epoch");
@@ -95,7 +95,7 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
     /// Whether the consortium of another roster has signed too. A change of a governance key, or of a bank's
     /// standing, ends no epoch, so [#check] alone counts signatures that a later roster does not.
     boolean isBackedBy(Roster roster, SigningDomain domain) {
-        long signers = roster.banks().stream()
+        long signers = roster.governors().stream()
                 .filter(bank -> !bank.suspended())
                 .filter(bank -> approvals.stream()
                         .anyMatch(approval -> approval.bank().equals(bank.name())

@@ -17,10 +17,14 @@ public record Approval(String bank, Signature signature) implements Writable {
         return new Approval(bank, domain.sign(governance, subject));
     }
 
-    /// More than two thirds of the banks that are not suspended.
+    /// More than two thirds of the governors that are not suspended.
     public static int needed(Roster roster) {
-        return (int)
-                (2 * roster.banks().stream().filter(bank -> !bank.suspended()).count() / 3 + 1);
+        return (int) (2
+                        * roster.governors().stream()
+                                .filter(bank -> !bank.suspended())
+                                .count()
+                        / 3
+                + 1);
     }
 
     /// Refuses unless the consortium approves.
@@ -32,7 +36,14 @@ public record Approval(String bank, Signature signature) implements Writable {
         approvals.forEach(approval -> approval.check(subject, roster, domain));
     }
 
+    /// Refuses unless it counts as a vote.
     public void check(Signable subject, Roster roster, SigningDomain domain) {
+        checkSigned(subject, roster, domain);
+        require(roster.requireBank(bank).governs(), bank + " is a participant, and has no vote");
+    }
+
+    /// Refuses unless it is the word of a bank of either class.
+    public void checkSigned(Signable subject, Roster roster, SigningDomain domain) {
         Bank approver = roster.requireBank(bank);
         require(!approver.suspended(), bank + " is suspended");
         require(

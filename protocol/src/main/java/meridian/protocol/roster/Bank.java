@@ -28,7 +28,8 @@ public record Bank(
         PublicKey governanceKey,
         @Nullable PublicKey treasuryKey,
         boolean suspended,
-        boolean barred)
+        boolean barred,
+        Charter charter)
         implements Writable {
     public static final int MAX_KEYS_OF_A_KIND = 2;
 
@@ -40,6 +41,24 @@ public record Bank(
         require(
                 Math.max(paymentKeys.size(), gatewayKeys.size()) <= MAX_KEYS_OF_A_KIND,
                 "a bank has at most two keys of a kind in force: revoke one first");
+    }
+
+    /// A governor with an equal share.
+    public Bank(
+            int index,
+            String name,
+            @Nullable String bic,
+            List<PublicKey> paymentKeys,
+            List<PublicKey> gatewayKeys,
+            PublicKey governanceKey,
+            @Nullable PublicKey treasuryKey,
+            boolean suspended,
+            boolean barred) {
+        this(index, name, bic, paymentKeys, gatewayKeys, governanceKey, treasuryKey, suspended, barred, Charter.EQUAL);
+    }
+
+    public boolean governs() {
+        return charter.governs();
     }
 
     /// Whether a batch signed by this key may be applied.
@@ -66,15 +85,21 @@ public record Bank(
     }
 
     public Bank withTreasuryKey(@Nullable PublicKey key) {
-        return new Bank(index, name, bic, paymentKeys, gatewayKeys, governanceKey, key, suspended, barred);
+        return new Bank(index, name, bic, paymentKeys, gatewayKeys, governanceKey, key, suspended, barred, charter);
     }
 
     public Bank withKeys(List<PublicKey> payment, List<PublicKey> gateway, PublicKey governance) {
-        return new Bank(index, name, bic, payment, gateway, governance, treasuryKey, suspended, barred);
+        return new Bank(index, name, bic, payment, gateway, governance, treasuryKey, suspended, barred, charter);
     }
 
     public Bank withStanding(boolean isSuspended, boolean isBarred) {
-        return new Bank(index, name, bic, paymentKeys, gatewayKeys, governanceKey, treasuryKey, isSuspended, isBarred);
+        return new Bank(
+                index, name, bic, paymentKeys, gatewayKeys, governanceKey, treasuryKey, isSuspended, isBarred, charter);
+    }
+
+    public Bank with(Charter changed) {
+        return new Bank(
+                index, name, bic, paymentKeys, gatewayKeys, governanceKey, treasuryKey, suspended, barred, changed);
     }
 
     public static Bank read(Reader in) {
@@ -86,7 +111,17 @@ public record Bank(
         PublicKey governance = PublicKey.read(in);
         boolean suspended = in.bool();
         var barred = FlaggedKey.read(in);
-        return new Bank(index, name, bic, payment, gateway, governance, barred.key(), suspended, barred.flag());
+        return new Bank(
+                index,
+                name,
+                bic,
+                payment,
+                gateway,
+                governance,
+                barred.key(),
+                suspended,
+                barred.flag(),
+                barred.charter());
     }
 
     @Override
@@ -96,6 +131,6 @@ public record Bank(
                 .list(gatewayKeys)
                 .put(governanceKey)
                 .bool(suspended)
-                .put(new FlaggedKey(barred, treasuryKey));
+                .put(new FlaggedKey(barred, treasuryKey, charter));
     }
 }

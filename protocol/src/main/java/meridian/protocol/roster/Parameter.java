@@ -16,19 +16,19 @@ public enum Parameter {
     LATENESS_MILLIS(250, 20, 60_000),
     /// How long a member must stay late before the others complain, and the least time between swaps for that.
     SLOWNESS_MILLIS(30_000, 1_000, 86_400_000),
-    /// The most accounts that one bank may have.
+    /// The most accounts that a bank with no quotas of its own may have.
     ACCOUNTS_PER_BANK(20_000_000, 1, 1_000_000_000),
-    /// The accounts that may be opened under version 2 of the rules and later ones, in equal shares for the banks.
+    /// The accounts that may be opened under version 2 of the rules and later ones, in equal shares: see [Charter].
     NEW_ACCOUNTS(6_000_000, 0, 2_000_000_000),
-    /// The holds that may be open at once, in equal shares for the banks.
+    /// The holds that may be open at once, in equal shares too.
     OPEN_HOLDS(600_000, 0, 100_000_000),
     /// The longest that a hold may last.
     HOLD_LIFE_MILLIS(31 * 86_400_000L, 60_000, 366 * 86_400_000L),
     /// The issues and redemptions that there may ever be, since each one's reference is kept for good.
     FUNDING_REFERENCES(1_000_000, 0, 100_000_000),
-    /// The banks that must agree to money entering or leaving, or to closing a day, if that is more than the rules ask.
-    FUNDING_APPROVALS(3, 1, Roster.MAX_BANKS),
-    /// The bytes of batches that members take from one bank in a day.
+    /// The governors that must agree to money entering or leaving, or to closing a day, if more than the rules ask.
+    FUNDING_APPROVALS(3, 1, Roster.MAX_BANKS_BEFORE_THE_SWITCH),
+    /// The bytes of batches that members take from one bank in a day, unless its quotas say otherwise.
     BANK_BYTES_PER_DAY(200_000_000_000L, 86_400, 1_000_000_000_000_000L);
 
     private final long byDefault;

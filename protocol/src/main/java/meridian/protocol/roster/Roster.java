@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
@@ -24,10 +25,21 @@ import org.jspecify.annotations.Nullable;
 /// Everyone who takes part, at one height. Immutable, so any thread may keep it. No roster can be built in which a
 /// name or a key has two owners, or in which the committee and the nodes disagree.
 public final class Roster implements Writable {
-    public static final int MAX_BANKS = 1024;
+    public static final int MAX_BANKS = 4096;
+
+    /// Before version 3 of the rules, when every bank governs.
+    public static final int MAX_BANKS_BEFORE_THE_SWITCH = 1024;
+
+    /// No ledger is founded with more, or grows past it under version 3 of the rules. An older one may have more.
+    public static final int MAX_GOVERNORS = 64;
+
     public static final int MAX_NODES = 4096;
 
     private final List<Bank> banks;
+    private final List<Bank> governors;
+    private final Quotas equalShare;
+    private final long allAccounts;
+    private final long allHolds;
     private final List<Node> nodes;
     private final Committee committee;
     private final Parameters parameters;
@@ -35,11 +47,21 @@ public final class Roster implements Writable {
     private final Map<String, Node> nodesByName = new HashMap<>();
 
     public Roster(List<Bank> banks, List<Node> nodes, Committee committee, Parameters parameters) {
-        require(banks.size() <= MAX_BANKS && nodes.size() <= MAX_NODES, "too many banks or nodes");
+        requireRoomFor(banks.size());
+        require(nodes.size() <= MAX_NODES, "a ledger has at most " + MAX_NODES + " nodes");
         this.banks = List.copyOf(banks);
         this.nodes = List.copyOf(nodes);
         this.committee = committee;
         this.parameters = parameters;
+        governors = banks.stream().filter(Bank::governs).toList();
+        long sharing = Math.max(
+                1, banks.stream().filter(bank -> bank.charter().sharesEqually()).count());
+        equalShare = new Quotas(
+                parameters.get(Parameter.NEW_ACCOUNTS) / sharing,
+                parameters.get(Parameter.OPEN_HOLDS) / sharing,
+                Quotas.USUAL_BYTES);
+        allAccounts = sum(Parameter.NEW_ACCOUNTS, Quotas::accounts);
+        allHolds = sum(Parameter.OPEN_HOLDS, Quotas::holds);
         banks.forEach(this::index);
         nodes.forEach(this::index);
         requireOneOwnerForEachKey();
@@ -52,6 +74,56 @@ public final class Roster implements Writable {
     /// In the order of their indexes, which count from 0.
     public List<Bank> banks() {
         return banks;
+    }
+
+    /// The banks that vote and may hold nodes, suspended or not.
+    public List<Bank> governors() {
+        return governors;
+    }
+
+    public static void requireRoomFor(int banks) {
+        require(banks <= MAX_BANKS, "a ledger has at most " + MAX_BANKS + " banks, and this would make " + banks);
+    }
+
+    public void requireFewGovernors() {
+        require(
+                governors.size() <= MAX_GOVERNORS,
+                "at most " + MAX_GOVERNORS + " banks govern, and this would make " + governors.size()
+                        + ": the others must be participants, which have no node");
+    }
+
+    public void requireQuotasToFit() {
+        long accounts = Parameter.NEW_ACCOUNTS.mostProposed();
+        long holds = Parameter.OPEN_HOLDS.mostProposed();
+        require(
+                allAccounts <= accounts && allHolds <= holds,
+                "all banks' quotas can come to at most " + accounts + " accounts and " + holds
+                        + " holds, or no snapshot could hold the state");
+    }
+
+    /// The quotas of a bank that has none of its own.
+    public Quotas equalShare() {
+        return equalShare;
+    }
+
+    public Quotas quotasOf(int bank) {
+        return Objects.requireNonNullElse(bank(bank).charter().quotas(), equalShare);
+    }
+
+    /// The bytes of batches that members take from this bank in a day.
+    public long bytesPerDayOf(int bank) {
+        long own = hasBank(bank) ? quotasOf(bank).bytesPerDay() : Quotas.USUAL_BYTES;
+        return own == Quotas.USUAL_BYTES ? parameters.get(Parameter.BANK_BYTES_PER_DAY) : own;
+    }
+
+    /// The accounts that all banks together may open.
+    public long allAccounts() {
+        return allAccounts;
+    }
+
+    /// The holds that all banks together may have open.
+    public long allHolds() {
+        return allHolds;
     }
 
     public boolean hasBank(int index) {
@@ -153,6 +225,11 @@ public final class Roster implements Writable {
         return new Roster(changed, nodes, committee, parameters);
     }
 
+    /// Adds the next banks.
+    public Roster withAll(List<Bank> added) {
+        return new Roster(Stream.concat(banks.stream(), added.stream()).toList(), nodes, committee, parameters);
+    }
+
     /// Replaces the node of that name, or adds it.
     public Roster with(Node node) {
         return with(List.of(node), committee);
@@ -224,6 +301,15 @@ public final class Roster implements Writable {
         return Objects.hash(committee, banks, nodes, parameters);
     }
 
+    private long sum(Parameter shared, ToLongFunction<Quotas> quota) {
+        long sum = parameters.get(shared);
+        for (Bank bank : banks) {
+            sum += quota.applyAsLong(Objects.requireNonNullElse(bank.charter().quotas(), equalShare));
+            if (bank.charter().sharesEqually()) sum -= quota.applyAsLong(equalShare);
+        }
+        return sum;
+    }
+
     private void index(Bank bank) {
         require(bank.index() == banksByName.size(), "banks are out of order");
         require(banksByName.put(bank.name(), bank) == null, "two banks are called " + bank.name());
@@ -231,6 +317,7 @@ public final class Roster implements Writable {
 
     private void index(Node node) {
         require(hasBank(node.bank()), node.name() + " belongs to no bank");
+        require(bank(node.bank()).governs(), "a participant has no node, and " + node.name() + " would be one");
         require(nodesByName.put(node.name(), node) == null, "two nodes are called " + node.name());
     }
 

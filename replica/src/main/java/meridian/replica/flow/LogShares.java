@@ -8,7 +8,6 @@ import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.LogUsage;
-import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 
 /// What each bank may still add to the block log, by the last block that this node has executed.
@@ -28,8 +27,7 @@ public final class LogShares {
     /// Takes the banks' states after each executed block, or from a snapshot.
     public void follow(List<BankState> banks, Roster roster, long timeMillis) {
         var next = new Share[banks.size()];
-        Arrays.setAll(
-                next, i -> new Share(banks.get(i).head().sequence(), leftBytes(banks.get(i), roster, timeMillis)));
+        Arrays.setAll(next, i -> new Share(banks.get(i).head().sequence(), leftBytes(banks, i, roster, timeMillis)));
         shares = next;
         for (int bank = 0; bank < next.length; bank++) {
             if (!isUsedUp(bank) || reported.get(bank)) continue;
@@ -63,7 +61,7 @@ public final class LogShares {
         for (Batch batch : applied) addedBytes[batch.bank()] += batch.sizeBytes();
         long excess = 0;
         for (int bank = 0; bank < addedBytes.length; bank++) {
-            long overdrawn = -leftBytes(banks.get(bank), roster, timeMillis);
+            long overdrawn = -leftBytes(banks, bank, roster, timeMillis);
             excess += Math.clamp(overdrawn - Batch.MAX_SIZE_BYTES, 0, addedBytes[bank]);
         }
         return excess;
@@ -76,8 +74,7 @@ public final class LogShares {
         return (unexecuted + spareBatches) * Batch.MAX_SIZE_BYTES < known[bank].leftBytes();
     }
 
-    private static long leftBytes(BankState bank, Roster roster, long timeMillis) {
-        long bytesPerDay = roster.parameters().get(Parameter.BANK_BYTES_PER_DAY);
-        return bank.usage().log().leftBytesAt(timeMillis, bytesPerDay);
+    private static long leftBytes(List<BankState> banks, int bank, Roster roster, long timeMillis) {
+        return banks.get(bank).usage().log().leftBytesAt(timeMillis, roster.bytesPerDayOf(bank));
     }
 }

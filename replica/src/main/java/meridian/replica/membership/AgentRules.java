@@ -40,12 +40,19 @@ final class AgentRules {
         draft.agents = agents.with(after);
     }
 
-    /// Gives a bank that is admitted or readmitted its own keys, with notice where another may have had them.
-    static void admit(Draft draft, Bank bank) {
+    /// Gives banks that are admitted or readmitted their own keys, with notice where another may have had them.
+    static void admit(Draft draft, List<Bank> banks) {
         AgentRecords agents = draft.agents;
         if (agents == null) return;
         AgentRegister register = agents.register();
         LocalDate noticed = AgentRegister.firstDayWithNotice(draft.now.timeMillis());
+        var entries = banks.stream()
+                .flatMap(bank -> entriesFor(bank, register, noticed).stream())
+                .toList();
+        draft.agents = agents.with(register.with(entries));
+    }
+
+    private static List<AgentEntry> entriesFor(Bank bank, AgentRegister register, LocalDate noticed) {
         var entries = new ArrayList<AgentEntry>();
         for (AgentKey key : AgentKey.ownOf(bank)) {
             List<AgentEntry> earlier = register.entriesOf(key);
@@ -57,6 +64,6 @@ final class AgentRules {
                 if (entry.firstDay().isAfter(noticed)) entries.add(new AgentEntry(key, entry.firstDay(), bank.name()));
             }
         }
-        draft.agents = agents.with(register.with(entries));
+        return entries;
     }
 }

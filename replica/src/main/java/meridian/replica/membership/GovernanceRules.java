@@ -10,12 +10,8 @@ import meridian.protocol.act.Change;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.PublicKey;
-import meridian.protocol.genesis.BankDescription;
-import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Node;
-import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 
 /// The rules for what banks approve: who must approve it, and what it does to the roster.
@@ -24,10 +20,10 @@ final class GovernanceRules {
     private static final long OWN_ACT_REFILL_TICKS = 60_000;
 
     /// An executed proposal is remembered for up to a day, so the banks' own acts are rationed by the day too: this
-    /// many among all banks, within the bounds below for each.
+    /// many among all governors, within the bounds below for each. A participant has the fewest.
     private static final int OWN_ACTS_A_DAY = 8192;
 
-    private static final int FEWEST_OWN_ACTS_A_DAY = OWN_ACTS_A_DAY / Roster.MAX_BANKS;
+    private static final int FEWEST_OWN_ACTS_A_DAY = 8;
     private static final int MOST_OWN_ACTS_A_DAY = 64;
 
     private static final String OWN_NAMES_MARK = "own names";
@@ -45,8 +41,7 @@ final class GovernanceRules {
                 "the proposal must expire within " + maxLife.toHours() + " hours");
         draft.executed = draft.executed.with(id, proposal.expiresMillis(), draft.now.timeMillis());
         if (draft.hasVersion2()) {
-            // A full allowance and a day's refill make two days' ration. The room above that is the consortium's.
-            int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : MembershipRecords.MAX_EXECUTED;
+            int room = roomFor(act, draft.roster);
             require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
         }
         if (proposal.change() instanceof Change.OfDescription described) checkNames(draft, described, headerVersion);
@@ -62,6 +57,13 @@ final class GovernanceRules {
         draft.allowances = draft.allowances.with(OWN_NAMES_MARK, Long.MAX_VALUE, draft.now.ticks());
     }
 
+    /// A full allowance and a day's refill make two days' ration. Participants may fill half of that, which leaves 64
+    /// governors all of theirs. The room above it is the consortium's.
+    private static int roomFor(Act.Governance act, Roster roster) {
+        if (!isOwn(act)) return MembershipRecords.MAX_EXECUTED;
+        return roster.requireBank(act.approvals().getFirst().bank()).governs() ? 2 * OWN_ACTS_A_DAY : OWN_ACTS_A_DAY;
+    }
+
     private static boolean isOwn(Act.Governance act) {
         return act.proposal().change() instanceof Change.Own && act.approvals().size() == 1;
     }
@@ -72,11 +74,15 @@ final class GovernanceRules {
             String owner = own.owner(draft.roster);
             Approval approval = act.approvals().getFirst();
             require(approval.bank().equals(owner), "only " + owner + " can do that alone");
-            approval.check(act.proposal(), draft.roster, draft.domain);
+            approval.checkSigned(act.proposal(), draft.roster, draft.domain);
             draft.spend("acts of " + owner, OWN_ACT_BURST, OWN_ACT_REFILL_TICKS);
             if (draft.hasVersion2()) {
-                int ration = Math.clamp(
-                        OWN_ACTS_A_DAY / draft.roster.banks().size(), FEWEST_OWN_ACTS_A_DAY, MOST_OWN_ACTS_A_DAY);
+                int ration = !draft.roster.requireBank(owner).governs()
+                        ? FEWEST_OWN_ACTS_A_DAY
+                        : Math.clamp(
+                                OWN_ACTS_A_DAY / draft.roster.governors().size(),
+                                FEWEST_OWN_ACTS_A_DAY,
+                                MOST_OWN_ACTS_A_DAY);
                 draft.spend("daily acts of " + owner, ration, Proposal.MAX_LIFE_OF_OWN_ACT.toMillis() / ration);
             }
             return Proposal.MAX_LIFE_OF_OWN_ACT;
@@ -92,15 +98,27 @@ final class GovernanceRules {
     private static Roster changed(Draft draft, Change change) {
         Roster roster = draft.roster;
         return switch (change) {
-            case Change.AdmitBank(var bank) ->
-                withBank(draft, roster, bank, roster.banks().size());
-            case Change.ReadmitBank(var bank) -> readmitted(draft, bank);
+            case Change.AdmitBank(var bank) -> AdmissionRules.admitted(draft, List.of(bank));
+            case Change.AdmitBanks(var banks) -> {
+                Roster grown = AdmissionRules.admitted(draft, banks);
+                for (int i = 0; i < banks.size(); i++)
+                    banks.get(i)
+                            .requireOwnNames(
+                                    grown.banks().subList(0, roster.banks().size() + i));
+                yield grown;
+            }
+            case Change.SetClass(var bank, var governs) ->
+                AdmissionRules.withClass(draft, roster.requireBank(bank), governs);
+            case Change.SetQuotas(var bank, var quotas) ->
+                AdmissionRules.withQuotas(draft, roster.requireBank(bank), quotas);
+            case Change.ReadmitBank(var bank) -> AdmissionRules.readmitted(draft, bank);
             case Change.SuspendBank(var name, var suspended) -> suspended(draft, roster.requireBank(name), suspended);
             case Change.AddNode(var bank, var node) ->
-                withNode(draft, roster, node, roster.requireBank(bank).index());
+                AdmissionRules.withNodes(
+                        draft, roster, List.of(node), roster.requireBank(bank).index());
             case Change.RemoveNode(var node) -> roster.without(roster.requireNode(node));
             case Change.SetParameter(var parameter, var value) ->
-                roster.with(roster.parameters().with(parameter, value));
+                AdmissionRules.bounded(draft, roster.with(roster.parameters().with(parameter, value)));
             case Change.Resize(var seats) -> {
                 SizeRules.order(draft, seats);
                 yield roster;
@@ -133,35 +151,6 @@ final class GovernanceRules {
         };
     }
 
-    private static Roster withBank(Draft draft, Roster roster, BankDescription bank, int index) {
-        bank.toBank(index).keys().forEach(key -> requireNew(draft, key));
-        Roster grown = roster.with(bank.toBank(index));
-        AgentRules.admit(draft, grown.bank(index));
-        for (NodeDescription node : bank.nodes()) grown = withNode(draft, grown, node, index);
-        return grown;
-    }
-
-    private static Roster withNode(Draft draft, Roster roster, NodeDescription node, int bank) {
-        require(node.role() != Role.CORE, node.name() + " must join as a standby or a watcher");
-        require(roster.node(node.name()) == null, "there is already a node called " + node.name());
-        Stream.concat(Stream.of(node.identityKey()), Stream.ofNullable(node.votingKey()))
-                .forEach(key -> requireNew(draft, key));
-        return roster.with(node.toNode(bank));
-    }
-
-    /// Its earlier keys are pardoned, or an old proof would bar it again at once.
-    private static Roster readmitted(Draft draft, BankDescription bank) {
-        int index = draft.roster.requireBank(bank.name()).index();
-        Roster cleared = draft.roster;
-        for (Node node : draft.roster.nodes()) {
-            if (node.bank() == index) cleared = cleared.without(node);
-        }
-        draft.answerable = draft.answerable.stream()
-                .filter(member -> member.bank() != index)
-                .toList();
-        return withBank(draft, cleared, bank, index);
-    }
-
     /// Reinstating a bank also restores an allowance of epochs that it has used up, suspended or not.
     private static Roster suspended(Draft draft, Bank bank, boolean suspended) {
         Roster roster = draft.roster;
@@ -172,9 +161,7 @@ final class GovernanceRules {
         require(
                 bank.suspended() != suspended,
                 bank.name() + (suspended ? " is already suspended" : " is not suspended"));
-        Roster changed = roster.with(bank.withStanding(suspended, bank.barred()));
-        require(!changed.banks().stream().allMatch(Bank::suspended), "no bank would be left to govern");
-        return changed;
+        return AdmissionRules.bounded(draft, roster.with(bank.withStanding(suspended, bank.barred())));
     }
 
     private static Bank withKey(Bank bank, Change.KeyKind kind, PublicKey key) {
@@ -192,11 +179,6 @@ final class GovernanceRules {
                 bank.withKeys(minus(bank.paymentKeys(), key), minus(bank.gatewayKeys(), key), bank.governanceKey());
         require(!changed.equals(bank), "that is no payment, gateway or treasury key of " + bank.name());
         return changed;
-    }
-
-    private static void requireNew(Draft draft, PublicKey key) {
-        require(draft.domain.scheme().isValidKey(key), key + " is not a usable key");
-        require(draft.roster.keys().noneMatch(key::equals), "the key " + key + " is not new");
     }
 
     private static List<PublicKey> plus(List<PublicKey> keys, PublicKey key) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
@@ -60,6 +61,9 @@ final class KnownActs {
     private static int firstVersionOf(Change change) {
         return switch (change) {
             case Change.AddKey added -> added.kind() != Change.KeyKind.TREASURY ? 1 : 2;
+            case Change.OfDescription described
+            when !described.bank().charter().equals(Charter.EQUAL) -> AFTER_THE_SWITCH;
+            case Change.AdmitBanks _, Change.SetClass _, Change.SetQuotas _ -> AFTER_THE_SWITCH;
             case Change.OfDescription described -> described.bank().treasuryKey() == null ? 1 : 2;
             case Change.SetParameter set -> FIRST_PARAMETERS.contains(set.parameter()) ? 1 : 2;
             case Change.Resize _ -> AFTER_THE_SWITCH;

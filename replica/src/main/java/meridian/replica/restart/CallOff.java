@@ -16,7 +16,8 @@ public record CallOff(long ceremony, long number) implements Signable {
 
     /// So many that too few banks are left even if f of them lie, and confirm after all.
     public static int needed(Roster roster) {
-        long banks = roster.banks().stream().filter(bank -> !bank.suspended()).count();
+        long banks =
+                roster.governors().stream().filter(bank -> !bank.suspended()).count();
         return (int) banks - Approval.needed(roster) + 1 + roster.committee().faults();
     }
 

@@ -15,7 +15,8 @@ public final class Doubt {
     private Doubt() {}
 
     /// The banks that have not given their word that the plan covers their books. Only certified heights count,
-    /// since the blocks above those may be rivals of a lost one.
+    /// since the blocks above those may be rivals of a lost one. A participant is not awaited, but one that reports
+    /// counts as a governor does.
     public static List<String> unheard(Plan plan) {
         long proved = plan.banks().certificate().statement().height();
         Set<String> covered = reportsOf(plan)
@@ -23,10 +24,22 @@ public final class Doubt {
                         <= Math.max(proved, report.certifiedSince(plan.order().epoch())))
                 .map(Report::bank)
                 .collect(Collectors.toSet());
+        return awaited(plan).stream().filter(bank -> !covered.contains(bank)).toList();
+    }
+
+    /// The governors, and the participants that have reported.
+    private static List<String> awaited(Plan plan) {
+        Set<String> reporters = reportsOf(plan).map(Report::bank).collect(Collectors.toSet());
         return plan.banks().roster().banks().stream()
+                .filter(bank -> bank.governs() || reporters.contains(bank.name()))
                 .map(Bank::name)
-                .filter(bank -> !covered.contains(bank))
                 .toList();
+    }
+
+    /// How many participants have not reported. The newest certificate of such a one is kept if a bank that did report
+    /// saw one as high, or if one honest signer's disk is among those reported and is no old copy.
+    public static int silentParticipants(Plan plan) {
+        return plan.banks().roster().banks().size() - awaited(plan).size();
     }
 
     /// The nodes that may still vote, if they and f liars are a quorum. Standbys count, since blocks that no

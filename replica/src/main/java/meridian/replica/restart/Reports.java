@@ -40,7 +40,7 @@ public final class Reports {
     private final Roster roster;
     private final SigningDomain domain;
 
-    /// Refuses unless more than two thirds of the banks have reported, each once and since the ledger stopped.
+    /// Refuses unless more than two thirds of the governors have reported, each once and since the ledger stopped.
     public Reports(List<Report.Signed> signed, Roster roster, long stoppedMillis, SigningDomain domain) {
         this.reports = verified(signed, roster, domain);
         this.roster = roster;
@@ -58,8 +58,14 @@ public final class Reports {
                 signed.stream().map(report -> report.verified(roster, domain)).toList();
         int needed = Approval.needed(roster);
         require(reports.stream().map(Report::bank).distinct().count() == reports.size(), "a bank reports twice");
-        require(reports.size() >= needed, "too few reports: " + reports.size() + " of the " + needed + " needed");
+        long counted = ofGovernors(reports, roster).count();
+        require(counted >= needed, "too few reports: " + counted + " of the " + needed + " needed");
         return reports;
+    }
+
+    private static Stream<Report> ofGovernors(List<Report> reports, Roster roster) {
+        return reports.stream()
+                .filter(report -> roster.requireBank(report.bank()).governs());
     }
 
     /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end then
@@ -67,7 +73,7 @@ public final class Reports {
     /// its own present report, so all but f of the number needed are honest and present, whatever the others say.
     private long earliestMillis(long stoppedMillis) {
         long byLedger = stoppedMillis - CLOCK_SLACK_MILLIS;
-        long present = reports.stream()
+        long present = ofGovernors(reports, roster)
                 .map(Report::timeMillis)
                 .sorted(Comparator.reverseOrder())
                 .toList()

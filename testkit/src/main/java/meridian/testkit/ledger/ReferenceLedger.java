@@ -133,7 +133,7 @@ public final class ReferenceLedger {
     }
 
     private boolean areEnough(Set<Integer> banks, int beneficiary) {
-        List<Integer> standing = roster.banks().stream()
+        List<Integer> standing = roster.governors().stream()
                 .filter(bank -> !bank.suspended() && !(guardsMoney && bank.barred()))
                 .map(Bank::index)
                 .toList();
@@ -151,8 +151,8 @@ public final class ReferenceLedger {
     }
 
     private boolean mayOpenAnother(int bank) {
-        long total = roster.parameters().get(Parameter.NEW_ACCOUNTS);
-        return opened.getOrDefault(bank, 0L) < total / roster.banks().size()
+        long total = roster.allAccounts();
+        return opened.getOrDefault(bank, 0L) < roster.quotasOf(bank).accounts()
                 && opened.values().stream().reduce(0L, Long::sum) < total;
     }
 
@@ -196,7 +196,8 @@ public final class ReferenceLedger {
             long owned = balances.keySet().stream()
                     .filter(other -> other.bank() == account.bank())
                     .count();
-            if (owned >= roster.parameters().get(Parameter.ACCOUNTS_PER_BANK)) return Outcome.QUOTA_EXCEEDED;
+            if (roster.bank(account.bank()).charter().quotas() == null
+                    && owned >= roster.parameters().get(Parameter.ACCOUNTS_PER_BANK)) return Outcome.QUOTA_EXCEEDED;
             if (!isFirstVersion) {
                 if (!mayOpenAnother(account.bank())) return Outcome.QUOTA_EXCEEDED;
                 opened.merge(account.bank(), 1L, Long::sum);

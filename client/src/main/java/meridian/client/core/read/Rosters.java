@@ -186,7 +186,9 @@ public final class Rosters {
         return reads.newHead(minHeight, route(), deadlineNanos).thenApply(head -> {
             fitness.looked(askedNanos);
             fitness.follow(
-                    head.proof().state().usage().log(), head.anchor().commit().timeMillis());
+                    bank,
+                    head.proof().state().usage().log(),
+                    head.anchor().commit().timeMillis());
             return head;
         });
     }

@@ -6,7 +6,6 @@ import meridian.client.core.port.Environment;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.LogUsage;
-import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +58,8 @@ public final class Fitness {
     }
 
     /// Takes the bank's proven use of the log at a certified block of this time.
-    public void follow(LogUsage used, long timeMillis) {
-        isShareUsedUp = proven != null
-                && used.leftBytesAt(timeMillis, proven.parameters().get(Parameter.BANK_BYTES_PER_DAY)) <= 0;
+    public void follow(int bank, LogUsage used, long timeMillis) {
+        isShareUsedUp = proven != null && used.leftBytesAt(timeMillis, proven.bytesPerDayOf(bank)) <= 0;
     }
 
     /// The problem of a chain that stands still.

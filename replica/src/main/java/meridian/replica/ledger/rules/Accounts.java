@@ -51,7 +51,8 @@ final class Accounts {
         long slot = find(key);
         if (slot != NO_SLOT) return isClosed(slot) ? Outcome.ACCOUNT_CLOSED : Outcome.ACCOUNT_EXISTS;
         int bank = AccountId.bankOf(key);
-        if (balances.count(bank) >= law.get(Parameter.ACCOUNTS_PER_BANK)) return Outcome.QUOTA_EXCEEDED;
+        boolean hasOwnQuota = law.roster().bank(bank).charter().quotas() != null;
+        if (!hasOwnQuota && balances.count(bank) >= law.get(Parameter.ACCOUNTS_PER_BANK)) return Outcome.QUOTA_EXCEEDED;
         if (!allowances.takeAccount(bank, law)) return Outcome.QUOTA_EXCEEDED;
         balances.insert(key, 0);
         return Outcome.APPLIED;

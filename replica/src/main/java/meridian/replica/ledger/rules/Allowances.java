@@ -2,7 +2,6 @@ package meridian.replica.ledger.rules;
 
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.BankState.Usage;
-import meridian.protocol.roster.Parameter;
 
 /// What each bank may still add to every node's memory, work and log.
 final class Allowances {
@@ -34,8 +33,9 @@ final class Allowances {
         if (law.isFirstVersion()) return true;
         BankState state = banks.get(bank);
         Usage used = state.usage();
-        long total = law.get(Parameter.NEW_ACCOUNTS);
-        if (used.accountsOpened() >= law.shareOf(total) || accountsOpened >= total) return false;
+
+        if (used.accountsOpened() >= law.roster().quotasOf(bank).accounts()
+                || accountsOpened >= law.roster().allAccounts()) return false;
         banks.set(bank, state.withUsage(new Usage(used.accountsOpened() + 1, used.checksRestoredMs(), used.log())));
         accountsOpened++;
         return true;
@@ -66,7 +66,7 @@ final class Allowances {
         if (law.isFirstVersion()) return;
         BankState state = banks.get(bank);
         Usage used = state.usage();
-        var log = used.log().plus(bytes, law.timeMs(), law.get(Parameter.BANK_BYTES_PER_DAY));
+        var log = used.log().plus(bytes, law.timeMs(), law.roster().bytesPerDayOf(bank));
         banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), used.checksRestoredMs(), log)));
     }
 }

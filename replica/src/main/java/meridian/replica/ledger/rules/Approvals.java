@@ -90,7 +90,7 @@ final class Approvals {
         if (!law.roster().hasBank(approval.account().bank())) return Outcome.UNKNOWN_ACCOUNT;
         Consent consent = approval.consent();
         PublicKey key = law.roster().bank(bank).treasuryKey();
-        if (consent == null || key == null) return Outcome.NOT_SIGNED;
+        if (consent == null || key == null || !law.roster().bank(bank).governs()) return Outcome.NOT_SIGNED;
         if (!allowances.takeSignatureCheck(bank, law)) return Outcome.QUOTA_EXCEEDED;
         Consent.Terms terms = approval.terms(law.roster(), consent.expiresMs());
         return law.domain().verify(key, terms, consent.signature()) ? Outcome.APPLIED : Outcome.NOT_SIGNED;
@@ -98,7 +98,8 @@ final class Approvals {
 
     private boolean isFull(int bank, Law law) {
         if (unused.count(bank) >= MAX_PER_BANK) return true;
-        return !law.isFirstVersion() && (unused.count(bank) >= law.shareOf(MAX) || unused.size() >= MAX);
+        return !law.isFirstVersion()
+                && (unused.count(bank) >= MAX / law.roster().governors().size() || unused.size() >= MAX);
     }
 
     private boolean hasApproved(int bank, Hash terms, Law law) {

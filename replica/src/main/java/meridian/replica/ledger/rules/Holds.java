@@ -117,8 +117,8 @@ final class Holds {
 
     private boolean isFull(int bank, Law law) {
         if (law.isFirstVersion()) return open.count(bank) >= MAX_PER_BANK_IN_VERSION_1;
-        long total = law.get(Parameter.OPEN_HOLDS);
-        return open.count(bank) >= law.shareOf(total) || open.size() >= total;
+        return open.count(bank) >= law.roster().quotasOf(bank).holds()
+                || open.size() >= law.roster().allHolds();
     }
 
     private void settle(Hold hold, long paid) {

@@ -29,26 +29,20 @@ public record Law(int version, boolean guardsMoney, Roster roster, SigningDomain
         return roster.parameters().get(parameter);
     }
 
-    /// One bank's part of a bound on the whole ledger. Admitting a bank makes the parts smaller, and the state no
-    /// larger.
-    long shareOf(long total) {
-        return total / roster.banks().size();
-    }
-
     /// The ledger time so much later, or the last that there is.
     long after(long millis) {
         return Math.min(timeMs, Long.MAX_VALUE - millis) + millis;
     }
 
-    /// Whether enough banks agree to money entering or leaving, or to closing the day. Standing is judged now, and not
-    /// when a bank agreed.
+    /// Whether enough governors agree to money entering or leaving, or to closing the day. Standing is judged now, and
+    /// not when a bank agreed.
     ///
     /// @param beneficiary the bank whose account is funded, which has no say
     boolean isAgreed(IntPredicate agrees, int beneficiary) {
         int standing = 0;
         int asked = 0;
         int agreeing = 0;
-        for (Bank bank : roster.banks()) {
+        for (Bank bank : roster.governors()) {
             if (guardsMoney ? !bank.isInGoodStanding() : bank.suspended()) continue;
             standing++;
             if (guardsMoney && bank.index() == beneficiary) continue;

@@ -17,7 +17,7 @@ import meridian.protocol.proof.FeedEntries;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Parameter;
-import meridian.protocol.roster.Parameters;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.ledger.tree.AccountTable;
 import meridian.replica.ledger.tree.RecordTree;
@@ -123,13 +123,13 @@ public final class Rules {
         return postings.effects(expired, businessDay.closeIfAgreed(law));
     }
 
-    /// How large the state can grow under version 2 of the rules and these parameters.
-    public StateBound bound(Parameters parameters) {
-        long newAccounts = Math.max(0, parameters.get(Parameter.NEW_ACCOUNTS) - allowances.accountsOpened());
+    /// How large the state can grow under version 2 of the rules and this roster's quotas.
+    public StateBound bound(Roster roster) {
+        long newAccounts = Math.max(0, roster.allAccounts() - allowances.accountsOpened());
         return new StateBound(
                 accounts.count() + newAccounts,
-                Math.max(holds.count(), parameters.get(Parameter.OPEN_HOLDS)),
-                Math.max(tree(Table.SETTLEMENTS).size(), parameters.get(Parameter.FUNDING_REFERENCES)));
+                Math.max(holds.count(), roster.allHolds()),
+                Math.max(tree(Table.SETTLEMENTS).size(), roster.parameters().get(Parameter.FUNDING_REFERENCES)));
     }
 
     public long supply() {

@@ -21,12 +21,13 @@ public record StateBound(long accounts, long holds, long fundingReferences) {
 
     private static final long WORKING_MEBIBYTES = 256;
 
-    /// The bound of a ledger at height 0, which holds until governance changes a parameter.
+    /// The bound of a ledger at height 0, which holds until governance changes a parameter or a quota, or admits a
+    /// bank.
     public static StateBound of(Genesis genesis) {
         Parameters parameters = genesis.roster().parameters();
         return new StateBound(
-                genesis.opening().accounts() + parameters.get(Parameter.NEW_ACCOUNTS),
-                parameters.get(Parameter.OPEN_HOLDS),
+                genesis.opening().accounts() + genesis.roster().allAccounts(),
+                genesis.roster().allHolds(),
                 parameters.get(Parameter.FUNDING_REFERENCES));
     }
 
