@@ -105,6 +105,11 @@ public record GatewaySettings(
         MalformedException.require(!banks.isEmpty(), "'banks' is empty");
         MalformedException.require(
                 banks.stream().map(HostedBank::bank).distinct().count() == banks.size(), "a bank is listed twice");
+        for (String owner : iso.defaultAccounts().keySet()) {
+            MalformedException.require(
+                    banks.stream().anyMatch(each -> each.bank().equals(owner)),
+                    "'" + IsoSettings.DEFAULT_ACCOUNTS + "' has one of " + owner + ", which is not in 'banks'");
+        }
     }
 
     /// With the default backups.
@@ -135,7 +140,8 @@ public record GatewaySettings(
                 "backup_store",
                 "backup_interval_s",
                 IsoSettings.INSTANT_LIMIT,
-                IsoSettings.STAMP_ZONE);
+                IsoSettings.STAMP_ZONE,
+                IsoSettings.DEFAULT_ACCOUNTS);
         return new GatewaySettings(
                 Json.text(json, "name"),
                 file.path(json, "genesis"),

@@ -143,9 +143,9 @@ final class TransferXml implements PaymentFile {
     @Override
     public @Nullable String whyInvalid(int row) {
         return switch (rehearsed(row)) {
-            case Decision.Reject reject -> reject.why().label();
+            case Decision.Rejection rejection -> rejection.reason();
             case Decision.Wait waiting -> waiting.why().label();
-            case Decision.Pay _, Decision.Repeat _ -> null;
+            case Decision.Pay _, Decision.Accepted _, Decision.Repeat _ -> null;
         };
     }
 

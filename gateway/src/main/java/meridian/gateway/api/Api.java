@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
@@ -57,6 +58,7 @@ public final class Api {
         HoldRoutes.addTo(this);
         DayRoutes.addTo(this);
         IsoRoutes.addTo(this);
+        MessageRoutes.addTo(this);
         ContinuityRoutes.addTo(this);
         OperatorRoutes.addTo(this, loopback, metrics);
     }
@@ -118,6 +120,13 @@ public final class Api {
         route(method, pattern, scopes, parameters, false, endpoint);
     }
 
+    /// Adds a route for the scope `pay` that waits for another bank. Its waits show no overload, so they must not have
+    /// transfers refused, or hold the place of a read.
+    void addPatient(String method, String pattern, Set<String> parameters, Endpoint endpoint) {
+        Work work = method.equals("GET") ? Work.OTHER : Work.WRITE_IN_TURN;
+        route(method, pattern, List.of(Scope.PAY), parameters, false, (_, _) -> work, endpoint);
+    }
+
     private void route(
             String method,
             String pattern,
@@ -125,12 +134,25 @@ public final class Api {
             Set<String> parameters,
             boolean isCostly,
             Endpoint endpoint) {
+        BiFunction<Request, Caller, Work> work =
+                (head, caller) -> method.equals("GET") ? Work.READ : isCostly ? Work.OTHER : writeOf(head, caller);
+        route(method, pattern, scopes, parameters, isCostly, work, endpoint);
+    }
+
+    private void route(
+            String method,
+            String pattern,
+            List<Scope> scopes,
+            Set<String> parameters,
+            boolean isCostly,
+            BiFunction<Request, Caller, Work> work,
+            Endpoint endpoint) {
         boolean isRead = method.equals("GET");
         boolean isLogged = scopes.contains(Scope.OPERATE);
         routes.add(method, pattern, head -> {
             Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
-            head.countAs(isRead ? Work.READ : isCostly ? Work.OTHER : writeOf(head, caller));
+            head.countAs(work.apply(head, caller));
             if (isRead || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
             if (parameters.contains("timeout_ms")) {
                 head.limitTime(new Request.TimeLimit(Call.timeoutOf(head, isRead), () -> hung(caller, isRead)));

@@ -1,12 +1,13 @@
 package meridian.gateway.api;
 
 import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
@@ -21,8 +22,8 @@ import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
-import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
@@ -64,6 +65,21 @@ final class IsoRoutes {
     private static CompletionStage<Response> pay(Call call) {
         Document document =
                 Pacs008.read(call.request().body(), call.request().header("Content-Type"), Orders.MAX_ELEMENTS);
+        return pay(
+                call,
+                document,
+                call.tenant()::translator,
+                payments -> settler(call)
+                        .settle(instructionsOf(payments, call), Rejecting.ALL, null, call.await(), call.writeTimeout())
+                        .thenApply(settlements -> new Settled(settlements, _ -> "")));
+    }
+
+    /// What both routes for a pacs.008 share: which bank may pay it, and the report.
+    static CompletionStage<Response> pay(
+            Call call,
+            Document document,
+            Supplier<Translator> translator,
+            Function<List<Payment>, CompletionStage<Settled>> settling) {
         int count = document.unhandled().size()
                 + document.messages().stream()
                         .mapToInt(message -> message.transactions().size())
@@ -73,34 +89,38 @@ final class IsoRoutes {
                     .chargeFor(count * BYTES_OF_A_TRANSACTION - call.request().body().length);
         // A BIC can change, so the founding roster will not do for one.
         boolean wasProven = call.gateway().hasProvenRoster();
-        List<Payment> payments = translate(call, document);
-        List<Instruction> instructions = payments.stream()
-                .map(payment -> payment.instructionAt(call.gateway().bank()))
-                .toList();
-        Function<List<Settlement>, Response> report = settlements -> {
-            var body = new ByteArrayOutputStream(1024);
-            Pacs002.write(body, document.unhandled(), payments, settlements);
-            return Response.of(200, XML, body.toByteArray());
+        List<Payment> payments = translator.get().translate(document.messages());
+        List<Instruction> instructions = instructionsOf(payments, call);
+        Function<Settled, Response> report = settled -> report(document.unhandled(), settled.entries(payments));
+        Supplier<CompletionStage<Response>> settle = () -> {
+            long startNanos = System.nanoTime();
+            return settling.apply(payments).thenApply(settled -> {
+                count(call, settled.settlements(), startNanos);
+                return report.apply(settled);
+            });
         };
         if (!wasProven || payments.stream().anyMatch(payment -> mayRestOnNews(payment, call))) {
             if (call.rosterCheck() == Call.RosterCheck.FAILED) {
                 var decider = new Decider(
                         Settler.payersAt(call.gateway()), call.gateway().bank(), Rejecting.ALL, Past.ASSUMED);
-                return CompletableFuture.completedFuture(report.apply(instructions.stream()
-                        .map(each -> Settlement.uncertified(decider.decide(each).id(), Status.PENDING, "unavailable"))
-                        .toList()));
+                return CompletableFuture.completedFuture(report.apply(new Settled(
+                        instructions.stream()
+                                .map(each -> Settlement.uncertified(
+                                        decider.decide(each).id(), Status.PENDING, "unavailable"))
+                                .toList(),
+                        _ -> "")));
             }
             call.requireCurrentRoster();
         }
         List<Instruction> foreign = instructions.stream()
                 .filter(each -> each.obstacle() == Obstacle.FOREIGN_ACCOUNT)
                 .toList();
-        if (foreign.isEmpty()) return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
+        if (foreign.isEmpty()) return settle.get();
         return settler(call)
                 .settle(foreign, Rejecting.ALL, null, call.await(), call.writeTimeout())
                 .thenCompose(found -> {
                     if (found.stream().anyMatch(IsoRoutes::isOwn)) {
-                        return settle(call, instructions, Rejecting.ALL, call.writeTimeout(), report);
+                        return settle.get();
                     }
                     if (found.stream().noneMatch(each -> each.answer().status().isOpen()))
                         throw Invalid.foreignAccount();
@@ -113,7 +133,7 @@ final class IsoRoutes {
     private static boolean mayRestOnNews(Payment payment, Call call) {
         Instruction read = payment.instruction();
         return read.from() == null
-                || read.to() == null
+                || (read.to() == null && read.obstacle() != null)
                 || payment.payerBank() != call.gateway().bank();
     }
 
@@ -127,40 +147,42 @@ final class IsoRoutes {
     /// The caller has its own directory, which it can correct.
     private static CompletionStage<Response> payTranslated(Call call) {
         List<Instruction> instructions = InstructionJson.read(call.request().body(), call.vocabulary());
-        return settle(
-                call,
-                instructions,
-                Rejecting.PERMANENT,
-                call.writeTimeout(),
-                settlements -> Response.json(
-                        200,
-                        json -> InstructionJson.writeOutcomes(
-                                json, settlements, call.gateway().roster())));
-    }
-
-    private static CompletionStage<Response> settle(
-            Call call,
-            List<Instruction> instructions,
-            Rejecting rejecting,
-            Duration timeout,
-            Function<List<Settlement>, Response> render) {
         long startNanos = System.nanoTime();
         return settler(call)
-                .settle(instructions, rejecting, call.turn(), call.await(), timeout)
+                .settle(instructions, Rejecting.PERMANENT, call.turn(), call.await(), call.writeTimeout())
                 .thenApply(settlements -> {
-                    call.tenant()
-                            .countAnswers(
-                                    settlements.size(),
-                                    i -> settlements.get(i).answer().status(),
-                                    i -> settlements.get(i).answer().basis(),
-                                    startNanos);
-                    if (!settlements.isEmpty())
-                        call.noteReason(settlements.getLast().answer().reason());
-                    return render.apply(settlements);
+                    count(call, settlements, startNanos);
+                    return Response.json(
+                            200,
+                            json -> InstructionJson.writeOutcomes(
+                                    json, settlements, call.gateway().roster()));
                 });
     }
 
-    private static Settler settler(Call call) {
+    static Response report(List<Document.Unhandled> unhandled, Stream<Pacs002.Entry> entries) {
+        var body = new ByteArrayOutputStream(1024);
+        Pacs002.write(body, unhandled, entries);
+        return Response.of(200, XML, body.toByteArray());
+    }
+
+    private static List<Instruction> instructionsOf(List<Payment> payments, Call call) {
+        return payments.stream()
+                .map(payment -> payment.instructionAt(call.gateway().bank()))
+                .toList();
+    }
+
+    private static void count(Call call, List<Settlement> settlements, long startNanos) {
+        call.tenant()
+                .countAnswers(
+                        settlements.size(),
+                        i -> settlements.get(i).answer().status(),
+                        i -> settlements.get(i).answer().basis(),
+                        startNanos);
+        if (!settlements.isEmpty())
+            call.noteReason(settlements.getLast().answer().reason());
+    }
+
+    static Settler settler(Call call) {
         return new Settler(
                 call.gateway(),
                 call.tenant().saltKeys(),
@@ -168,14 +190,6 @@ final class IsoRoutes {
                 call.tenant().iso().stampZone(),
                 System::nanoTime,
                 call.request().thread());
-    }
-
-    private static List<Payment> translate(Call call, Document document) {
-        Payers payers = Settler.payersAt(call.gateway());
-        Directory directory = call.tenant().directory().under(payers.roster());
-        var translator =
-                new Translator(directory, payers, call.tenant().iso().instantLimit(), System.currentTimeMillis());
-        return translator.translate(document.messages());
     }
 
     private static CompletionStage<Response> reload(Call call) {

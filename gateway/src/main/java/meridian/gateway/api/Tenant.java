@@ -16,11 +16,19 @@ import meridian.client.GatewayStatus;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
+import meridian.gateway.exchange.Exchange;
+import meridian.gateway.exchange.ExchangeHost;
+import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.IsoSettings;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.Translator;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
+import org.jspecify.annotations.Nullable;
 
 /// One bank that this process serves, with its metrics.
 public final class Tenant {
@@ -37,6 +45,7 @@ public final class Tenant {
     private final DirectoryFile directory;
     private final IsoSettings iso;
     private final SaltKeys saltKeys;
+    private final ExchangeHost exchange;
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
 
@@ -97,6 +106,9 @@ public final class Tenant {
                 "That the backup under way has yet to store",
                 bank,
                 () -> hosted.backupStatus().pendingBytes());
+        exchange = new ExchangeHost(hosted.gateway(), hosted.dataFolder(), this::translatorByBank);
+        hosted.closeFirst(exchange::close);
+        exchange.resume();
     }
 
     private void gauge(Metrics metrics, String metric, String help, Tags tags, ToDoubleFunction<GatewayStatus> value) {
@@ -125,6 +137,28 @@ public final class Tenant {
 
     IsoSettings iso() {
         return iso;
+    }
+
+    Exchange exchange() {
+        return exchange.exchange();
+    }
+
+    /// By the present directory and register, for what is paid unasked.
+    Translator translator() {
+        return translator(null);
+    }
+
+    private Translator translator(@Nullable ByBank byBank) {
+        Payers payers = Settler.payersAt(gateway());
+        return new Translator(
+                directory.under(payers.roster()), payers, iso.instantLimit(), System.currentTimeMillis(), byBank);
+    }
+
+    /// The same for a message between banks.
+    Translator translatorByBank() {
+        int bank = gateway().bank();
+        Long number = iso.defaultAccounts().get(name);
+        return translator(new ByBank(bank, number == null ? null : new AccountId(bank, number), iso.stampZone()));
     }
 
     SaltKeys saltKeys() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
@@ -50,6 +52,9 @@ final class Attempt {
     /// By transaction, the used ids that its decision has taken into account.
     private final Map<Integer, Set<UUID>> weighed = new ConcurrentHashMap<>();
 
+    /// By transaction, what stands in for paying it unasked.
+    private final Map<Integer, Decision> heard = new ConcurrentHashMap<>();
+
     Attempt(Decider decider, SaltKeys keys, List<Instruction> instructions, LedgerCalls ledger) {
         this.decider = decider;
         this.keys = keys;
@@ -68,17 +73,68 @@ final class Attempt {
 
     CompletableFuture<List<Settlement>> settle(@Nullable Turn turn) {
         return lookAndWrite(where(this::writes), turn, MOST_SUBMISSIONS)
-                .thenCompose(_ -> lookOrFail(where(this::isUnanswered), LedgerCalls.ANY_HEIGHT))
+                .thenCompose(_ -> conclude(where(this::isUnanswered)))
+                .thenApply(_ -> Arrays.asList(settlements));
+    }
+
+    /// The same, but each transaction is written as soon as its payee's bank has answered. Before it asks, it looks
+    /// only at what this
+    /// gateway knows of the ids, which costs no trip. Whatever that misses, the submission finds.
+    CompletableFuture<List<Settlement>> askAndSettle(Asking asking) {
+        List<Integer> writing = where(this::writes);
+        CompletableFuture<Void> looking = conclude(where(i -> !writes(i)));
+        return ledger.knownAmong(writing, i -> decider.idsOf(instructions.get(i).identity()))
+                .thenCompose(known -> lookOrFail(known, LedgerCalls.ANY_HEIGHT))
+                .thenCompose(_ -> CompletableFuture.allOf(writing.stream()
+                        .filter(this::isUnanswered)
+                        .collect(Collectors.groupingBy(i -> decisions[i].id(), LinkedHashMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(sharingId -> askAndWrite(sharingId.getFirst(), asking)
+                                .thenCompose(_ -> conclude(sharingId))
+                                .thenRun(() -> asking.settled(
+                                        sharingId.getFirst(), settlements[sharingId.getFirst()].answer())))
+                        .toArray(CompletableFuture<?>[]::new)))
+                .thenCombine(looking, (_, _) -> Arrays.asList(settlements));
+    }
+
+    /// What is settled so far, and the rest pending for this reason.
+    List<Settlement> soFar(String reason) {
+        return IntStream.range(0, decisions.length)
+                .mapToObj(i -> isUnanswered(i)
+                        ? Settlement.uncertified(decisions[i].id(), Status.PENDING, reason)
+                        : settlements[i])
+                .toList();
+    }
+
+    private CompletableFuture<Void> askAndWrite(int i, Asking asking) {
+        CompletableFuture<Decision> asked = decisions[i] instanceof Decision.Pay pay
+                ? ledger.offLoop(asking.ask(i, pay, keys.seal(pay.content())))
+                : completedFuture(decisions[i]);
+        return asked.thenCompose(decision -> {
+            decisions[i] = decision;
+            heard.put(i, decision);
+            if (!writes(i)) return CompletableFuture.allOf();
+            return write(List.of(i), null).thenCompose(overtaken -> tryAgain(overtaken, MOST_SUBMISSIONS - 1));
+        });
+    }
+
+    private CompletableFuture<Void> conclude(List<Integer> some) {
+        if (unanswered(some).isEmpty()) return CompletableFuture.allOf();
+        return lookOrFail(unanswered(some), LedgerCalls.ANY_HEIGHT)
                 // That an id is unused holds only at the newest height.
-                .thenCompose(_ -> lookOrFail(where(this::isUnanswered), LedgerCalls.NEWEST))
-                .thenApply(_ -> {
-                    for (int i : where(this::isUnanswered)) {
+                .thenCompose(_ -> lookOrFail(unanswered(some), LedgerCalls.NEWEST))
+                .thenRun(() -> {
+                    for (int i : unanswered(some)) {
                         settlements[i] = decisions[i] instanceof Decision.Wait(UUID id, Obstacle why)
                                 ? Settlement.uncertified(id, Status.INVALID, why.label())
                                 : Settlement.uncertified(decisions[i].id(), Status.PENDING, ID_FREED);
                     }
-                    return Arrays.asList(settlements);
                 });
+    }
+
+    private List<Integer> unanswered(List<Integer> some) {
+        return some.stream().filter(this::isUnanswered).toList();
     }
 
     private CompletableFuture<Void> lookAndWrite(List<Integer> some, @Nullable Turn turn, int submissionsLeft) {
@@ -122,13 +178,13 @@ final class Attempt {
             int i = sent.get(position);
             Answer answer = answers.get(position);
             boolean isAnothers = answer.status() == Status.CONFLICT
-                    || (answer.status() == Status.CANCELLED && decisions[i] instanceof Decision.Pay);
+                    || (answer.status() == Status.CANCELLED && !(decisions[i] instanceof Decision.Rejection));
             if (isAnothers) continue;
             boolean isCertified = answer.status().isCertified();
-            if (isCertified && decisions[i] instanceof Decision.Reject reject) {
+            if (isCertified && decisions[i] instanceof Decision.Rejection rejection) {
                 answer = new Answer(
                         answer.status(),
-                        reject.why().label(),
+                        rejection.reason(),
                         answer.height(),
                         answer.index(),
                         answer.replayed(),
@@ -177,7 +233,8 @@ final class Attempt {
         var stored = new ConcurrentHashMap<UUID, Stored>();
         return CompletableFuture.allOf(ids.stream().map(id -> fetch(id, stored)).toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
-                    decisions[i] = decider.decide(instructions.get(i), stored, keys);
+                    Decision anew = decider.decide(instructions.get(i), stored, keys);
+                    decisions[i] = anew instanceof Decision.Pay ? heard.getOrDefault(i, anew) : anew;
                     weighed.put(i, stored.keySet());
                     if (decisions[i] instanceof Decision.Repeat(Settlement found)) settlements[i] = found;
                 })

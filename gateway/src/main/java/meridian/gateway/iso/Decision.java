@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 
 /// What a bank does about one transaction: see [Decider].
@@ -32,7 +33,56 @@ public sealed interface Decision {
         }
     }
 
-    record Reject(UUID id, Hash content, Obstacle why) implements Write {
+    /// The payee's bank has named the account, and the ledger time by which it is to be paid.
+    record Accepted(Pay pay, AccountId to, long payByMs) implements Write {
+        @Override
+        public UUID id() {
+            return pay.id;
+        }
+
+        @Override
+        public Hash content() {
+            return pay.content;
+        }
+
+        @Override
+        public Operation operation(Seal seal) {
+            Instruction sent = pay.instruction;
+            return new Operation.Transfer(
+                    pay.id,
+                    requireNonNull(sent.from()),
+                    to,
+                    sent.amount(),
+                    Math.min(sent.deadlineMs(), payByMs),
+                    seal.accepted(sent.variants().version()),
+                    false);
+        }
+    }
+
+    /// It cancels the id.
+    sealed interface Rejection extends Write {
+        String reason();
+    }
+
+    /// The payee's bank has rejected it with this code.
+    record Refused(UUID id, Hash content, String code) implements Rejection {
+        @Override
+        public String reason() {
+            return Verdict.byPayee(code);
+        }
+
+        @Override
+        public Operation operation(Seal seal) {
+            return new Operation.Cancel(id, seal.refused(code));
+        }
+    }
+
+    record Reject(UUID id, Hash content, Obstacle why) implements Rejection {
+        @Override
+        public String reason() {
+            return why.label();
+        }
+
         @Override
         public Operation operation(Seal seal) {
             return new Operation.Cancel(id, seal.rejecting(why));

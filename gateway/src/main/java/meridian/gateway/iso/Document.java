@@ -4,7 +4,7 @@ import java.util.List;
 
 /// All the messages of one file or request.
 ///
-/// @param messages its pacs.008, of which there is at least one
+/// @param messages its pacs.008
 /// @param unhandled those of any other type, which the status report rejects by name
 public record Document(List<Message> messages, List<Unhandled> unhandled) {
     /// A message that this ledger does not act on, such as a recall.

@@ -38,6 +38,8 @@ final class Envelope {
     private final XMLStreamReader2 xml;
     private final List<Message> messages = new ArrayList<>();
     private final List<Unhandled> unhandled = new ArrayList<>();
+    private final List<Element> keptPayments = new ArrayList<>();
+    private final List<Posted.Other> keptOthers = new ArrayList<>();
     private int room;
 
     /// What the business header before the next message says of it.
@@ -48,16 +50,14 @@ final class Envelope {
         room = maxTransactions;
     }
 
-    Document read() throws XMLStreamException {
+    /// It keeps the messages whole if it reads from a [Recorder].
+    Posted read() throws XMLStreamException {
         while (xml.hasNext()) {
             int event = xml.next();
             if (event == XMLStreamConstants.DTD) throw malformed(xml.getLocation(), "a DOCTYPE is not allowed");
             if (event == XMLStreamConstants.START_ELEMENT) readElement("");
         }
-        if (!messages.isEmpty()) return new Document(messages, unhandled);
-        String other =
-                unhandled.isEmpty() ? "" : "this is a " + unhandled.getFirst().type() + ", so ";
-        throw malformed(null, other + "the document holds no pacs.008 (FIToFICstmrCdtTrf)");
+        return new Posted(new Document(messages, unhandled), keptPayments, keptOthers);
     }
 
     private void readElement(String parent) throws XMLStreamException {
@@ -66,8 +66,10 @@ final class Envelope {
         if (name.equals("AppHdr")) {
             readBusinessHeader();
         } else if (!type.startsWith(NAME)) {
+            if (xml instanceof Recorder recorder) keptOthers.add(new Posted.Other(type, recorder.keep()));
             note(type, skip(1));
         } else if (name.equals("FIToFICstmrCdtTrf")) {
+            if (xml instanceof Recorder recorder) keptPayments.add(recorder.keep());
             messages.add(new MessageReader(xml, room, isPossibleDuplicate).read());
             room -= messages.getLast().transactions().size();
         } else if (name.equals("CdtTrfTxInf")) {

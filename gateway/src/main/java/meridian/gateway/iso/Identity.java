@@ -41,7 +41,7 @@ public record Identity(
     }
 
     /// Whether it has a name that stays the same in any message.
-    boolean isNamed() {
+    public boolean isNamed() {
         return hasUetr() || !transactionId().isEmpty();
     }
 

@@ -3,17 +3,24 @@ package meridian.gateway.iso;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import meridian.protocol.json.Json;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/// The fields of a gateway's settings that say how a message's times are read.
+/// The fields of a gateway's settings that say how a message is read.
 ///
 /// @param instantLimit from an instant payment's acceptance to its deadline
 /// @param stampZone of a `CreDtTm` that has no offset, or null if that is not known
-public record IsoSettings(Duration instantLimit, @Nullable ZoneId stampZone) {
+/// @param defaultAccounts by a bank's name, the number of its account for every customer whom the directory lacks
+public record IsoSettings(Duration instantLimit, @Nullable ZoneId stampZone, Map<String, Long> defaultAccounts) {
+    public static final String DEFAULT_ACCOUNTS = "default_accounts";
     public static final String INSTANT_LIMIT = "instant_limit_ms";
     public static final String STAMP_ZONE = "stamp_zone";
     public static final IsoSettings DEFAULT = new IsoSettings(Route.INSTANT_LIMIT, null);
@@ -21,13 +28,36 @@ public record IsoSettings(Duration instantLimit, @Nullable ZoneId stampZone) {
     private static final int MIN_LIMIT_MILLIS = 1_000;
     private static final int MAX_LIMIT_MILLIS = 3_600_000;
 
+    public IsoSettings(Duration instantLimit, @Nullable ZoneId stampZone) {
+        this(instantLimit, stampZone, Map.of());
+    }
+
     /// Reads them from among the settings' other fields.
     public static IsoSettings fromJson(JsonNode json) {
         return new IsoSettings(
                 json.has(INSTANT_LIMIT)
                         ? Duration.ofMillis(Json.integer(json, INSTANT_LIMIT, MIN_LIMIT_MILLIS, MAX_LIMIT_MILLIS))
                         : DEFAULT.instantLimit,
-                json.has(STAMP_ZONE) ? zone(Json.text(json, STAMP_ZONE)) : null);
+                json.has(STAMP_ZONE) ? zone(Json.text(json, STAMP_ZONE)) : null,
+                json.has(DEFAULT_ACCOUNTS)
+                        ? accounts(Json.texts(json, DEFAULT_ACCOUNTS, Roster.MAX_BANKS, text -> text))
+                        : Map.of());
+    }
+
+    private static Map<String, Long> accounts(List<String> spelled) {
+        var numbers = new TreeMap<String, Long>();
+        for (String account : spelled) {
+            long number;
+            try {
+                number = AccountId.parse(account, _ -> 0).number();
+            } catch (IllegalArgumentException _) {
+                throw new MalformedException("'" + DEFAULT_ACCOUNTS + "' lists accounts such as B02-1");
+            }
+            String bank = account.substring(0, account.lastIndexOf('-'));
+            MalformedException.require(
+                    numbers.put(bank, number) == null, "'" + DEFAULT_ACCOUNTS + "' has two of " + bank);
+        }
+        return numbers;
     }
 
     private static ZoneId zone(String name) {
@@ -38,9 +68,11 @@ public record IsoSettings(Duration instantLimit, @Nullable ZoneId stampZone) {
         }
     }
 
-    /// Leaves out the defaults, so that the previous release can read a file that sets neither.
+    /// Leaves out the defaults, so that the previous release can read a file that sets none.
     public void addTo(ObjectNode json) {
         if (!instantLimit.equals(DEFAULT.instantLimit)) json.put(INSTANT_LIMIT, instantLimit.toMillis());
         if (stampZone != null) json.put(STAMP_ZONE, stampZone.getId());
+        defaultAccounts.forEach(
+                (bank, number) -> json.withArrayProperty(DEFAULT_ACCOUNTS).add(bank + "-" + number));
     }
 }

@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import meridian.client.Answer;
@@ -125,6 +126,22 @@ final class LedgerCalls {
     private static Answer requireCertified(Answer answer) {
         if (answer.status().isCertified() || answer.status() == Status.CONFLICT) return answer;
         throw new UnavailableException("the outcome of a used id is not known");
+    }
+
+    <T> CompletableFuture<T> offLoop(CompletableFuture<T> future) {
+        return future.thenApplyAsync(value -> value, executor);
+    }
+
+    /// Those of which this gateway knows an id to be used, without asking anyone. It may miss any.
+    <T> CompletableFuture<List<T>> knownAmong(List<T> some, Function<T, List<UUID>> idsOf) {
+        Set<T> known = ConcurrentHashMap.newKeySet();
+        var looks = new ArrayList<CompletableFuture<?>>();
+        for (T each : some) {
+            for (UUID id : idsOf.apply(each))
+                looks.add(gateway.known(id, timeLeft()).thenAccept(found -> found.ifPresent(_ -> known.add(each))));
+        }
+        return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new))
+                .handleAsync((_, _) -> some.stream().filter(known::contains).toList(), executor);
     }
 
     CompletableFuture<Set<UUID>> usedAmong(List<UUID> ids, long minHeight) {

@@ -1,7 +1,5 @@
 package meridian.gateway.iso;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -83,7 +81,8 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
         for (Hash content : sent.contents()) {
             Seal seal = keys.sealWith(keyId.getAsInt(), content);
             if (seal == null) return Settlement.uncertified(stored.id(), Status.PENDING, SALT_KEY_MISSING);
-            if (seal.matches(reference)) return replayed(reason, seal.salt());
+            if (seal.matches(reference))
+                return replayed(seal.reasonOf(reference).orElse(reason), seal.salt());
         }
         return null;
     }
@@ -101,8 +100,10 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
         if (!mayHaveMoved(transfer.from(), transfer.to())) return duplicate();
         if (!hasAccounts(transfer.from(), transfer.to())) return undecided();
         if (sent.from() == null || sent.to() == null) {
-            String why = requireNonNull(sent.obstacle()).label();
-            return Settlement.uncertified(stored.id(), Status.INVALID, why + ALREADY_APPLIED);
+            // With no obstacle, the payee's bank is to name the account.
+            if (sent.obstacle() == null) return undecided();
+            return Settlement.uncertified(
+                    stored.id(), Status.INVALID, sent.obstacle().label() + ALREADY_APPLIED);
         }
         // One that was made much later may be next month's order.
         boolean isOfItsTime = Age.of(sent.identity(), null).earliestMs() <= stored.timeMs() + DAY_MS;

@@ -42,7 +42,15 @@ public enum Obstacle {
     UNKNOWN_PAYER_ACCOUNT(12, "AC02", false),
     UNKNOWN_PAYEE_ACCOUNT(13, "AC03", false),
     /// By its settlement method, a cover payment moves the money.
-    SETTLED_ELSEWHERE(14, "AG03", true);
+    SETTLED_ELSEWHERE(14, "AG03", true),
+    /// The payee's bank was asked, and gave no verdict by the deadline.
+    PAYEE_SILENT(16, "AB05", false),
+    /// Its deadline had passed before the payee's bank could be asked.
+    TOO_LATE_TO_ASK(17, "TM01", false),
+    /// Such a bank is not asked, since its verdict would count for nothing.
+    PAYEE_BANK_SUSPENDED(18, "AG11", false),
+    /// Too much waits for verdicts already, of that bank or in all.
+    TOO_MANY_OFFERS(0, "", false);
 
     private final int number;
     private final String code;

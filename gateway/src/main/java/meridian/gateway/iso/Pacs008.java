@@ -31,22 +31,28 @@ public final class Pacs008 {
     ///
     /// @throws Invalid naming the line and the cause
     public static Document read(InputStream document, int maxTransactions) {
-        return read(document, null, new byte[0], maxTransactions);
+        return paymentsOf(read(document, null, new byte[0], maxTransactions, false));
     }
 
     /// The same for the body of a request.
     public static Document read(byte[] body, @Nullable String contentType, int maxTransactions) {
-        Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
-        return read(new ByteArrayInputStream(body), charset.find() ? charset.group(1) : null, body, maxTransactions);
+        return paymentsOf(read(body, contentType, maxTransactions, false));
     }
 
-    private static Document read(InputStream document, @Nullable String charset, byte[] whole, int maxTransactions) {
+    private static Posted read(byte[] body, @Nullable String contentType, int maxTransactions, boolean keeps) {
+        Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
+        return read(
+                new ByteArrayInputStream(body), charset.find() ? charset.group(1) : null, body, maxTransactions, keeps);
+    }
+
+    private static Posted read(
+            InputStream document, @Nullable String charset, byte[] whole, int maxTransactions, boolean keeps) {
         try {
             var bytes = new Encoding(document);
             var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(bytes);
             try {
                 String declared = xml.getEncoding();
-                Document read = new Envelope(xml, maxTransactions).read();
+                Posted read = new Envelope(keeps ? new Recorder(xml) : xml, maxTransactions).read();
                 bytes.requireClear(declared, charset, whole);
                 return read;
             } finally {
@@ -57,6 +63,20 @@ public final class Pacs008 {
             if (cause.contains("multiple roots")) cause = "it needs one root element around its headers and documents";
             throw malformed(e.getLocation(), "this is not well-formed XML: " + cause);
         }
+    }
+
+    /// The same for a document that need hold no pacs.008, and whose messages are wanted whole.
+    public static Posted readAndKeep(byte[] body, @Nullable String contentType, int maxTransactions) {
+        return read(body, contentType, maxTransactions, true);
+    }
+
+    private static Document paymentsOf(Posted posted) {
+        Document document = posted.document();
+        if (!document.messages().isEmpty()) return document;
+        String other = document.unhandled().isEmpty()
+                ? ""
+                : "this is a " + document.unhandled().getFirst().type() + ", so ";
+        throw malformed(null, other + "the document holds no pacs.008 (FIToFICstmrCdtTrf)");
     }
 
     /// Of an element inside a pacs.008.

@@ -7,12 +7,14 @@ import meridian.gateway.iso.Message.Transaction;
 /// @param payerBank see [Payers#bankOf]. Negative if there is none
 /// @param listedBank where the directory has the agent that pays. Likewise
 /// @param formerBank another than the payer at which an earlier release may have paid it. Likewise
+/// @param payeeBank likewise
 public record Payment(
         Message message,
         Transaction transaction,
         int payerBank,
         int listedBank,
         int formerBank,
+        int payeeBank,
         Instruction instruction) {
     /// The bank that is likeliest to have a word on it, or a negative number. The payer holds what another may have
     /// paid.

@@ -18,11 +18,13 @@ public record Router(Directory directory, String currency) {
     ///
     /// @param obstacle null if both accounts were found
     /// @param isListed whether a row gave one of the accounts
+    /// @param payeeBank negative if it is unknown
     public record Routed(
             @Nullable AccountId from,
             @Nullable AccountId to,
             @Nullable Obstacle obstacle,
-            boolean isListed) {}
+            boolean isListed,
+            int payeeBank) {}
 
     /// How a customer compares with an account of the ledger.
     public enum Match {
@@ -43,24 +45,31 @@ public record Router(Directory directory, String currency) {
 
     /// The payer's bank is negative if it is unknown.
     public Routed route(Route route, int payerBank) {
-        return route(route, payerBank, this);
+        return route(route, payerBank, this, null);
     }
 
     /// @param forDebtor has the agents where they are on the day that gave the payer
-    Routed route(Route route, int payerBank, Router forDebtor) {
+    /// @param byBank if it is given, the payee's account need not be found
+    Routed route(Route route, int payerBank, Router forDebtor, @Nullable ByBank byBank) {
         int payeeBank = bankOf(route.payeeAgent());
         Found from =
                 forDebtor.find(route.debtor(), route.payerAgent(), payerBank).at(payerBank);
         Found to = find(route.creditor(), route.payeeAgent(), payeeBank).at(payeeBank);
+        if (byBank != null) {
+            var otherwise = new Found(byBank.defaultAccount(), true, false);
+            if (payerBank == byBank.bank() && from.equals(Found.NOTHING)) from = otherwise;
+            if (payeeBank != byBank.bank()) to = new Found(null, true, false);
+            else if (to.equals(Found.NOTHING)) to = otherwise;
+        }
         Obstacle obstacle = null;
         if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;
         else if (payeeBank == AMBIGUOUS) obstacle = Obstacle.AMBIGUOUS_PAYEE;
         else if (payeeBank < 0) obstacle = Obstacle.UNKNOWN_PAYEE_BANK;
         else if (from.account == null)
             obstacle = from.isAmbiguous ? Obstacle.AMBIGUOUS_PAYER : Obstacle.UNKNOWN_PAYER_ACCOUNT;
-        else if (to.account == null)
+        else if (to.account == null && byBank == null)
             obstacle = to.isAmbiguous ? Obstacle.AMBIGUOUS_PAYEE : Obstacle.UNKNOWN_PAYEE_ACCOUNT;
-        return new Routed(from.account, to.account, obstacle, from.isListed || to.isListed);
+        return new Routed(from.account, to.account, obstacle, from.isListed || to.isListed, payeeBank);
     }
 
     /// Compares with an account that was paid from or to. An unknown agent cannot hide an account that is known.

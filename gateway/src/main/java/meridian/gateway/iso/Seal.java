@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
@@ -12,7 +13,8 @@ import meridian.protocol.operation.Reference;
 /// Binds a transaction's content to its transfer. The reference is a tag, the id of the key that the salt came from,
 /// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a
 /// guess at the message without the salt. In a rejection the tag also holds the reason, which a resend must get again.
-/// In a transfer it holds the schema's version, if the content depends on that.
+/// In a transfer it holds the schema's version, if the content depends on that, and whether the payee's bank has
+/// accepted it.
 ///
 /// @param salt in hexadecimal
 public record Seal(Reference reference, String salt) {
@@ -21,9 +23,13 @@ public record Seal(Reference reference, String salt) {
     private static final short TAG = 0x0801;
     private static final byte REJECTION = 0x09;
     private static final byte VERSIONED = 0x0A;
+    private static final byte ACCEPTED = 0x0C;
+    private static final byte REFUSED = 0x0D;
+    private static final Pattern CODE = Pattern.compile("[A-Z0-9]{1,4}");
+    private static final int CODE_AT = Reference.MAX_BYTES - 4;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
 
-    static Seal of(int keyId, byte[] salt, Hash content) {
+    public static Seal of(int keyId, byte[] salt, Hash content) {
         Hash hash = Sha256.of("pacs.008-seal/1", out -> out.raw(salt).put(content));
         var bytes = ByteBuffer.allocate(Reference.MAX_BYTES).putShort(TAG).putInt(keyId);
         bytes.put(hash.encoded(), 0, HASH_BYTES);
@@ -42,6 +48,51 @@ public record Seal(Reference reference, String salt) {
         return version == 0 ? reference : tagged(VERSIONED, version);
     }
 
+    /// The same, once the payee's bank has accepted it.
+    Reference accepted(int version) {
+        return tagged(ACCEPTED, version);
+    }
+
+    /// The reference of the cancel that follows the payee's rejection. The end of the hash masks the code, so that
+    /// only those who have the message and the salt can read it.
+    Reference refused(String code) {
+        byte[] bytes = tagged(REFUSED, 0).bytes();
+        for (int i = 0; i < code.length(); i++) bytes[CODE_AT + i] ^= (byte) code.charAt(i);
+        return Reference.of(bytes);
+    }
+
+    /// Whether it can be the payee's reason for a rejection.
+    public static boolean isCode(String text) {
+        return CODE.matcher(text).matches();
+    }
+
+    /// The reason that a stored cancel gives, if it has this seal and holds one.
+    Optional<String> reasonOf(Reference stored) {
+        if (keyIdOf(stored).isEmpty() || !matches(stored)) return Optional.empty();
+        byte[] bytes = stored.bytes();
+        if (bytes[0] != REFUSED) return reasonIn(stored).map(Obstacle::label);
+        byte[] mask = reference.bytes();
+        var code = new StringBuilder();
+        for (int i = CODE_AT; i < bytes.length && bytes[i] != mask[i]; i++) code.append((char) (bytes[i] ^ mask[i]));
+        return Optional.of(Verdict.byPayee(isCode(code.toString()) ? code.toString() : Verdict.SEE_DETAIL));
+    }
+
+    /// Whether a transfer's reference says that the payee's bank was asked.
+    public static boolean isAccepted(Reference stored) {
+        return hasTag(stored, ACCEPTED);
+    }
+
+    /// What is the same in every transfer that a seal binds, by whichever route it was paid.
+    public static byte[] untagged(Reference stored) {
+        byte[] bytes = stored.bytes();
+        return Arrays.copyOfRange(bytes, Math.min(Short.BYTES, bytes.length), bytes.length);
+    }
+
+    private static boolean hasTag(Reference stored, byte kind) {
+        byte[] bytes = stored.bytes();
+        return bytes.length == Reference.MAX_BYTES && bytes[0] == kind;
+    }
+
     private Reference tagged(byte kind, int number) {
         return Reference.of(
                 ByteBuffer.wrap(reference.bytes()).put(kind).put((byte) number).array());
@@ -50,12 +101,12 @@ public record Seal(Reference reference, String salt) {
     /// Of a stored seal. It is 0 in all from before 3.0.0.
     static int versionIn(Reference stored) {
         byte[] bytes = stored.bytes();
-        return bytes[0] == VERSIONED ? Byte.toUnsignedInt(bytes[1]) : 0;
+        return bytes[0] == VERSIONED || bytes[0] == ACCEPTED ? Byte.toUnsignedInt(bytes[1]) : 0;
     }
 
     /// Whether a stored seal is this one, be it a transfer's or a rejection's.
     boolean matches(Reference stored) {
-        int end = Reference.MAX_BYTES;
+        int end = hasTag(stored, REFUSED) ? CODE_AT : Reference.MAX_BYTES;
         return Arrays.equals(reference.bytes(), Short.BYTES, end, stored.bytes(), Short.BYTES, end);
     }
 
@@ -68,19 +119,20 @@ public record Seal(Reference reference, String salt) {
     /// Whether a reference was made of this content and this salt.
     public static boolean binds(Reference reference, byte[] salt, Hash content) {
         OptionalInt keyId = keyIdOf(reference);
-        return keyId.isPresent()
-                && salt.length == SALT_BYTES
-                && of(keyId.getAsInt(), salt, content)
-                        .paying(versionIn(reference))
-                        .equals(reference);
+        if (keyId.isEmpty() || salt.length != SALT_BYTES) return false;
+        Seal seal = of(keyId.getAsInt(), salt, content);
+        int version = versionIn(reference);
+        return reference.equals(seal.paying(version)) || reference.equals(seal.accepted(version));
     }
 
     /// Empty if the reference is no seal.
-    static OptionalInt keyIdOf(Reference reference) {
+    public static OptionalInt keyIdOf(Reference reference) {
         var bytes = ByteBuffer.wrap(reference.bytes());
         if (bytes.remaining() != Reference.MAX_BYTES) return OptionalInt.empty();
         boolean isSeal = bytes.getShort() == TAG
                 || versionIn(reference) > 0
+                || isAccepted(reference)
+                || hasTag(reference, REFUSED)
                 || reasonIn(reference).isPresent();
         return isSeal ? OptionalInt.of(bytes.getInt()) : OptionalInt.empty();
     }

@@ -6,10 +6,15 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import meridian.client.Await;
+import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Decider.Past;
@@ -30,6 +35,9 @@ public record Settler(
         @Nullable ZoneId zone,
         LongSupplier nanoTime,
         Executor executor) {
+    /// Pending: it waits for the payee's verdict, or for its certificate.
+    private static final String UNDER_WAY = "under_way";
+
     /// By what a gateway has proven so far.
     public static Payers payersAt(Gateway gateway) {
         var view = gateway.agents();
@@ -39,6 +47,38 @@ public record Settler(
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
+        return run(instructions, rejecting, await, timeout, attempt -> attempt.settle(turn));
+    }
+
+    /// The same, but it pays only what the payee's bank accepts. When the caller's patience ends, it answers with what
+    /// it
+    /// has, and goes on until the timeout.
+    public CompletableFuture<List<Settlement>> askAndSettle(
+            List<Instruction> instructions, Asking asking, Await await, Duration timeout, CompletionStage<?> patience) {
+        var begun = new AtomicReference<Attempt>();
+        CompletableFuture<List<Settlement>> answer = run(instructions, Rejecting.ALL, await, timeout, attempt -> {
+            begun.set(attempt);
+            return attempt.askAndSettle(asking);
+        });
+        var _ = patience.thenRunAsync(
+                () -> {
+                    Attempt attempt = begun.get();
+                    answer.complete(
+                            attempt != null
+                                    ? attempt.soFar(UNDER_WAY)
+                                    : eachId(
+                                            instructions, id -> Settlement.uncertified(id, Status.PENDING, UNDER_WAY)));
+                },
+                executor);
+        return answer;
+    }
+
+    private CompletableFuture<List<Settlement>> run(
+            List<Instruction> instructions,
+            Rejecting rejecting,
+            Await await,
+            Duration timeout,
+            Function<Attempt, CompletableFuture<List<Settlement>>> way) {
         var ledger = new LedgerCalls(gateway, nanoTime, executor, await, timeout);
         return upToDate(instructions, ledger)
                 .thenCompose(_ -> {
@@ -51,13 +91,15 @@ public record Settler(
                             .toList();
                     return WonAgents.among(claimed, ledger).thenApply(won -> decider(payers, rejecting, won));
                 })
-                .thenCompose(decider -> new Attempt(decider, keys, instructions, ledger).settle(turn))
-                .exceptionallyAsync(
-                        failure -> instructions.stream()
-                                .map(decider(payersAt(gateway), rejecting, Set.of())::decide)
-                                .map(decision -> Attempt.unavailable(decision.id(), failure))
-                                .toList(),
-                        executor);
+                .thenCompose(decider -> way.apply(new Attempt(decider, keys, instructions, ledger)))
+                .exceptionallyAsync(failure -> eachId(instructions, id -> Attempt.unavailable(id, failure)), executor);
+    }
+
+    private List<Settlement> eachId(List<Instruction> instructions, Function<UUID, Settlement> answer) {
+        Decider decider = decider(payersAt(gateway), Rejecting.ALL, Set.of());
+        return instructions.stream()
+                .map(each -> answer.apply(decider.decide(each).id()))
+                .toList();
     }
 
     private Decider decider(Payers payers, Rejecting rejecting, Set<Agent> won) {

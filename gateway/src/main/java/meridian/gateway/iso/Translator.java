@@ -3,7 +3,6 @@ package meridian.gateway.iso;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -16,13 +15,24 @@ import java.util.function.Predicate;
 import meridian.gateway.iso.Instruction.Twins;
 import meridian.gateway.iso.Message.Transaction;
 import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.genesis.Genesis;
 import org.jspecify.annotations.Nullable;
 
 /// Puts transactions into one ledger's terms.
 ///
 /// @param instantLimit see [Route#limit]
 /// @param nowMs decides whether a transaction is due
-public record Translator(Directory directory, Payers payers, Duration instantLimit, long nowMs) {
+/// @param byBank null for a transaction that is paid unasked
+public record Translator(
+        Directory directory,
+        Payers payers,
+        Duration instantLimit,
+        long nowMs,
+        @Nullable ByBank byBank) {
+    public Translator(Directory directory, Payers payers, Duration instantLimit, long nowMs) {
+        this(directory, payers, instantLimit, nowMs, null);
+    }
+
     /// One payment for each transaction, in order.
     public List<Payment> translate(List<Message> messages) {
         var routers = new HashMap<LocalDate, Router>();
@@ -71,9 +81,10 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
                 .route(
                         route,
                         payerBank >= 0 ? payerBank : listedBank,
-                        routerOn.apply(transaction.identity().day()));
+                        routerOn.apply(transaction.identity().day()),
+                        byBank);
         Period period = route.limit(transaction.period(), instantLimit);
-        long amount = isInCurrency(transaction) ? minorUnits(transaction.amount()) : 0;
+        long amount = amountOf(transaction, payers.genesis());
         Obstacle obstacle = obstacleInFields(transaction, period, amount);
         if (obstacle == null) {
             if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
@@ -89,7 +100,11 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
                 routed.from(),
                 routed.to(),
                 amount,
-                period.untilMs(),
+                byBank == null
+                        ? period.untilMs()
+                        : Math.min(
+                                period.untilMs(),
+                                byBank.startOf(transaction.identity(), nowMs) + instantLimit.toMillis()),
                 obstacle);
         int formerBank = debtorsBank >= 0
                 ? debtorsBank
@@ -98,7 +113,13 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
                 && (payerBank >= 0 || listedBank < 0)
                 && payers.mayPredateCutOver(transaction.identity());
         return new Payment(
-                message, transaction, payerBank, listedBank, wasAnothers ? formerBank : Payers.NONE, instruction);
+                message,
+                transaction,
+                payerBank,
+                listedBank,
+                wasAnothers ? formerBank : Payers.NONE,
+                routed.payeeBank(),
+                instruction);
     }
 
     /// Where earlier releases paid. They passed over `InstgAgt`, and a BIC that is not listed.
@@ -123,10 +144,12 @@ public record Translator(Directory directory, Payers payers, Duration instantLim
         return transaction.currency().equals(payers.genesis().currency());
     }
 
-    /// In XML the point is always the decimal point, so further zeros are no ambiguity. Nothing is rounded.
-    private long minorUnits(BigDecimal amount) {
+    /// In minor units, or 0 if the ledger cannot express it. In XML the point is always the decimal point, so further
+    /// zeros are no ambiguity. Nothing is rounded.
+    public static long amountOf(Transaction transaction, Genesis genesis) {
+        if (!transaction.currency().equals(genesis.currency())) return 0;
         try {
-            return amount.movePointRight(payers.genesis().decimals()).longValueExact();
+            return transaction.amount().movePointRight(genesis.decimals()).longValueExact();
         } catch (ArithmeticException _) {
             return 0;
         }

@@ -1,19 +1,51 @@
 package meridian.gateway.iso;
 
 import meridian.client.Answer;
+import meridian.client.Status;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.proof.Receipt;
 
 /// What a status report says about one transaction: ACSC and RJCT for the final answers of a [Settlement], and PDNG
 /// for the rest.
 ///
 /// @param code the ISO 20022 reason of a rejection; otherwise empty
 /// @param detail this ledger's own reason, or empty
-record Verdict(String status, String code, String detail) {
+public record Verdict(String status, String code, String detail) {
     static final String REJECTED = "RJCT";
     static final String SEE_DETAIL = "NARR";
     private static final String SETTLED = "ACSC";
     private static final String PENDING = "PDNG";
 
+    private static final String BY_PAYEE = "rejected_by_payee";
+
+    public static final Verdict PAID = new Verdict(SETTLED, "", "");
+
+    public static Verdict rejected(String code, String detail) {
+        return new Verdict(REJECTED, code, detail);
+    }
+
+    public static Verdict pending(String detail) {
+        return new Verdict(PENDING, "", detail);
+    }
+
+    /// The reason of an [Answer] whose cancel follows the payee's rejection.
+    static String byPayee(String code) {
+        return BY_PAYEE + " " + code;
+    }
+
+    /// What the payer's bank reports of the transaction with this seal, if this has used its id and moved nothing.
+    public static Verdict ofUnpaid(Receipt receipt, Seal seal) {
+        Outcome outcome = receipt.outcome();
+        String reason = receipt.operation() instanceof Operation.Cancel cancel
+                ? seal.reasonOf(cancel.reference()).orElse("")
+                : outcome.reason();
+        return of(Answer.uncertified(Status.of(outcome), reason));
+    }
+
     static Verdict of(Answer answer) {
+        if (answer.status() == Status.CANCELLED && answer.reason().startsWith(byPayee("")))
+            return rejected(answer.reason().substring(byPayee("").length()), BY_PAYEE);
         return switch (answer.status()) {
             case APPLIED -> new Verdict(SETTLED, "", answer.reason());
             case DECLINED -> new Verdict(REJECTED, codeOfDecline(answer.reason()), answer.reason());
@@ -28,7 +60,7 @@ record Verdict(String status, String code, String detail) {
         };
     }
 
-    boolean isRejection() {
+    public boolean isRejection() {
         return status.equals(REJECTED);
     }
 

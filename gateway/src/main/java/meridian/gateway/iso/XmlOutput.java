@@ -4,6 +4,9 @@ import com.ctc.wstx.stax.WstxOutputFactory;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import javax.xml.XMLConstants;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
@@ -17,14 +20,22 @@ final class XmlOutput {
 
     /// Opens the `Document` element of a message such as `pacs.002.001.10`.
     XmlOutput(OutputStream out, String messageType) {
+        this("urn:iso:std:iso:20022:tech:xsd:" + messageType, out);
+    }
+
+    private XmlOutput(String namespace, OutputStream out) {
         try {
             xml = WRITERS.createXMLStreamWriter(out, "UTF-8");
             xml.writeStartDocument("UTF-8", "1.0");
             xml.writeStartElement("Document");
-            xml.writeDefaultNamespace("urn:iso:std:iso:20022:tech:xsd:" + messageType);
+            if (!namespace.isEmpty()) xml.writeDefaultNamespace(namespace);
         } catch (XMLStreamException e) {
             throw failure(e);
         }
+    }
+
+    static XmlOutput inNamespace(OutputStream out, String namespace) {
+        return new XmlOutput(namespace, out);
     }
 
     @FunctionalInterface
@@ -64,6 +75,28 @@ final class XmlOutput {
                 .close();
     }
 
+    /// @param around the namespace of the element that is open
+    void copy(Element element, String around) {
+        open(element.name())
+                .write(() -> {
+                    if (!element.namespace().equals(around)) xml.writeDefaultNamespace(element.namespace());
+                    var declared = new ArrayList<>(List.of("", XMLConstants.XML_NS_PREFIX));
+                    for (var attribute : element.attributes().entrySet()) {
+                        var name = attribute.getKey();
+                        if (!declared.contains(name.getPrefix()))
+                            xml.writeNamespace(name.getPrefix(), name.getNamespaceURI());
+                        declared.add(name.getPrefix());
+                        xml.writeAttribute(
+                                name.getPrefix(), name.getNamespaceURI(), name.getLocalPart(), attribute.getValue());
+                    }
+                    for (Object part : element.content()) {
+                        if (part instanceof Element child) copy(child, element.namespace());
+                        else xml.writeCharacters(part.toString());
+                    }
+                })
+                .close();
+    }
+
     /// Line ends between records let people and line-based tools find their way in a large file.
     XmlOutput newLine() {
         return write(() -> xml.writeCharacters("\n"));
@@ -74,7 +107,7 @@ final class XmlOutput {
     void finish() {
         write(() -> {
             xml.writeEndDocument();
-            xml.flush();
+            xml.close();
         });
     }
 

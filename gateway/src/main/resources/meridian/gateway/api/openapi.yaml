@@ -311,6 +311,72 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/NetPositions" } } }
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/messages:
+    post:
+      operationId: sendMessage
+      summary: Offer a payment to its payee's bank, or give this bank's verdict on one
+      description: >-
+        A pacs.008 is paid only if the payee's bank accepts it in time. While it is PDNG, send the same bytes again.
+        A pacs.002 answers payments in the inbox with ACCP, or with RJCT and a reason.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Await"
+      requestBody:
+        required: true
+        description: A pacs.008 or a pacs.002 in any envelope. At most 8 MiB, 5,000 transactions, and 200 KiB for each.
+        content: { application/xml: { schema: { type: string } } }
+      responses:
+        "200":
+          description: A pacs.002.001.10 with the status of each transaction, in order. ACSC and RJCT are final.
+          content: { application/xml: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "403": { $ref: "#/components/responses/Invalid" }
+        "404": { $ref: "#/components/responses/Invalid" }
+        "409": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/inbox:
+    get:
+      operationId: pollInbox
+      summary: Wait for payments that other banks offer, and for their outcomes
+      description: Each comes at least once. It takes the scope `pay`.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - { name: ack, in: query, schema: { type: integer, format: int64 }, description: "That of a page which is stored, so that its outcomes do not come again." }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 2000, default: 256 } }
+      responses:
+        "200":
+          description: The next messages, or none at the timeout.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Inbox" } } }
+        "409": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/inbox/{ticket}:
+    get:
+      operationId: getOfferOutcome
+      summary: What became of a payment that any of the bank's gateways has handed out
+      parameters:
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Its final outcome.
+          content: { application/json: { schema: { $ref: "#/components/schemas/InboxMessage" } } }
+        "202": { description: It may yet be paid. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/inbox/{ticket}/proof:
+    get:
+      operationId: getOfferProof
+      summary: The file by which `meridian verify` checks that outcome
+      parameters:
+        - $ref: "#/components/parameters/Ticket"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The receipt of the transfer or the cancel, or else a proof that no credit came by the deadline.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
+        "202": { description: It may yet be paid. }
+        "400": { $ref: "#/components/responses/Invalid" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/pacs.008:
     post:
       operationId: submitPacs008
@@ -483,6 +549,7 @@ components:
     token: { type: http, scheme: bearer }
   parameters:
     Id: { name: id, in: path, required: true, schema: { type: string, format: uuid } }
+    Ticket: { name: ticket, in: path, required: true, schema: { type: string } }
     Day: { name: day, in: path, required: true, schema: { type: integer, minimum: 1 } }
     MinHeight:
       name: min_height
@@ -658,6 +725,31 @@ components:
         expires_ms: { type: integer, format: int64 }
         reference: { type: string }
         day: { type: integer, format: int64 }
+    Inbox:
+      type: object
+      required: [messages, ack]
+      properties:
+        messages: { type: array, items: { $ref: "#/components/schemas/InboxMessage" } }
+        ack: { type: integer, format: int64 }
+    InboxMessage:
+      type: object
+      required: [type, from, id, ref, xml]
+      properties:
+        type: { type: string, description: "`pacs.008` for an offer, and `pacs.002` for its outcome." }
+        from: { type: string, description: The bank that pays. }
+        id: { type: string, format: uuid }
+        ref: { type: string, description: The same in an offer and its outcome. Give it as a verdict's AcctSvcrRef. }
+        amount: { $ref: "#/components/schemas/Amount" }
+        account: { $ref: "#/components/schemas/Account" }
+        deadline: { type: string, description: "Of an offer, by the ledger's clock, in ISO 8601." }
+        salt: { type: string, description: "Of an offer, for `meridian verify-message`." }
+        ticket: { type: string, description: Of an offer. }
+        status: { type: string, description: "Of an outcome: ACSC or RJCT." }
+        code: { type: string, description: The ISO 20022 reason of a rejection. }
+        reason: { type: string }
+        height: { type: integer, format: int64 }
+        index: { type: integer }
+        xml: { type: string }
     PairPosition:
       type: object
       additionalProperties: true

@@ -263,8 +263,8 @@ class DeciderTest {
 
     private String said(Instruction sent) {
         return switch (decide(sent)) {
-            case Decision.Pay _ -> "pay";
-            case Decision.Reject reject -> "reject " + reject.why().label();
+            case Decision.Pay _, Decision.Accepted _ -> "pay";
+            case Decision.Rejection rejection -> "reject " + rejection.reason();
             case Decision.Wait waiting -> waiting.why().label();
             case Decision.Repeat(Settlement found) -> {
                 Verdict verdict = Verdict.of(found.answer());

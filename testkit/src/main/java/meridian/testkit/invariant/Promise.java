@@ -29,6 +29,9 @@ public enum Promise {
     CERTIFIED_IS_TRUE,
     /// `ACSC` is said only of the one transaction that an id paid, and neither it nor `RJCT` ever changes.
     STATUS_IS_OF_WHAT_WAS_SENT,
+    /// Two banks hear the same outcome of a payment by message, and it credits the payee once at most, and only if
+    /// accepted.
+    BANKS_AGREE,
     /// An honest bank's id is on the ledger at most once.
     EXACTLY_ONCE,
     /// At most one certified answer for an id is not marked as replayed, and its call came before the id was executed.

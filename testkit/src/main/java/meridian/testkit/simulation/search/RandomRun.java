@@ -2,10 +2,12 @@ package meridian.testkit.simulation.search;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.ImpatientCallers;
 import meridian.testkit.simulation.MessageTraffic;
+import meridian.testkit.simulation.OfferTraffic;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
@@ -28,6 +30,9 @@ public final class RandomRun {
     private static final int MESSAGES_EVERY = 22;
     private static final int MESSAGES_REMAINDER = 2;
 
+    /// And for those in which two banks offer payments to a third.
+    private static final Map<Integer, Integer> OFFERS_REMAINDER_BY_DIVISOR = Map.of(26, 4, 27, 1);
+
     private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
     private static final double SHARE_WITH_DUELS = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
@@ -39,6 +44,7 @@ public final class RandomRun {
     private final boolean extended;
     private final boolean rushed;
     private final boolean sendsMessages;
+    private final boolean makesOffers;
     private final Dice dice;
     private final Consortium consortium;
     private final Traffic traffic;
@@ -50,6 +56,8 @@ public final class RandomRun {
         duelling = new Dice(Long.reverse(seed)).fork();
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
         sendsMessages = seed % MESSAGES_EVERY == MESSAGES_REMAINDER;
+        makesOffers = OFFERS_REMAINDER_BY_DIVISOR.entrySet().stream()
+                .anyMatch(each -> seed % each.getKey() == each.getValue());
         rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
         consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0, extended && extras.nextBoolean());
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
@@ -82,6 +90,7 @@ public final class RandomRun {
                 ? List.of(
                         new MessageTraffic(consortium.bank(0), extras.fork(), List.of(MessageTraffic.Change.values())))
                 : List.of();
+        List<OfferTraffic> offers = makesOffers ? List.of(startOffers()) : List.of();
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
@@ -95,9 +104,17 @@ public final class RandomRun {
         traffic.stop();
         callers.stop();
         messages.forEach(MessageTraffic::finish);
+        offers.forEach(OfferTraffic::finish);
         settle();
         if (extras.chance(SHARE_WITH_WORST_DAY)) WorstDay.strike(stage, extras);
         return Counts.of(consortium, resumed);
+    }
+
+    private OfferTraffic startOffers() {
+        var offers = new OfferTraffic(consortium, extras.fork());
+        stage.repeat(
+                () -> extras.millis(500, 4000), () -> stage.forAWhile(offers.makeLie(extras.pick(stage.unreliable()))));
+        return offers;
     }
 
     private void strike() {

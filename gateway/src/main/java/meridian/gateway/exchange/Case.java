@@ -1,0 +1,143 @@
+package meridian.gateway.exchange;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.UUID;
+import meridian.client.post.Line;
+import meridian.gateway.iso.Document;
+import meridian.gateway.iso.Identity;
+import meridian.gateway.iso.Message;
+import meridian.gateway.iso.Message.References;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.json.Invalid;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/// One offer at the payee's gateway, from its arrival until it has a [Fate].
+final class Case {
+    private static final int MAX_LINES = 4;
+
+    /// About what its objects take beside the message.
+    private static final int OVERHEAD_BYTES = 2048;
+
+    final Ticket ticket;
+    final Message message;
+    final Seal seal;
+    final long amount;
+    final long number;
+    final int weight;
+
+    /// The same for every offer of this payment, from whichever bank.
+    final UUID payment;
+
+    /// To the payer's gateways that have made it.
+    final SequencedSet<Line> lines = new LinkedHashSet<>();
+
+    Bytes xml;
+
+    @Nullable
+    AccountId account;
+
+    @Nullable
+    Fate fate;
+
+    /// Its verdict: the reason of a rejection, empty for an acceptance, or null.
+    @Nullable
+    String code;
+
+    /// Whether it has passed the gateway's own checks, and so is in the inbox.
+    boolean isAdmitted;
+
+    /// Whether the gateway has rejected it before its system said anything.
+    boolean isRefused;
+
+    boolean wasHandedOut;
+    boolean hasHint;
+
+    private Case(int payer, Note.Offer offer, Message message, Genesis genesis, long number) {
+        this.message = message;
+        this.number = number;
+        xml = offer.xml();
+        weight = xml.size() + OVERHEAD_BYTES;
+        var transaction = message.transactions().getFirst();
+        Identity identity = transaction.identity();
+        amount = Translator.amountOf(transaction, genesis);
+        seal = Seal.of(offer.keyId(), offer.salt().array(), transaction.content());
+        ticket = new Ticket(
+                payer, offer.id(), Ticket.Ref.of(payer, offer.id(), seal.reference(), amount), offer.deadlineMs());
+        MalformedException.require(amount > 0, "an offer has an amount in the ledger's currency");
+        MalformedException.require(
+                !identity.isNamed() || identity.id(genesis.roster()).equals(offer.id()),
+                "an offer has the id that its text gives");
+        payment = identity.hasUetr() ? offer.id() : derivedPayment(offer.id(), identity.isNamed() ? amount : ~payer);
+    }
+
+    /// @throws MalformedException unless it is what a payer's gateway sends
+    static Case of(int payer, Note.Offer offer, Genesis genesis, long number) {
+        try {
+            Document document = Pacs008.read(offer.xml().array(), "application/xml; charset=utf-8", 1);
+            return new Case(payer, offer, document.messages().getFirst(), genesis, number);
+        } catch (Invalid e) {
+            throw new MalformedException(e.explanation());
+        }
+    }
+
+    private static UUID derivedPayment(UUID id, long qualifier) {
+        Hash hash =
+                Sha256.of("offered-payment/1", out -> Ticket.writeId(out, id).i64(qualifier));
+        return new UUID(hash.a(), hash.b());
+    }
+
+    /// Whether another bank's credit under its id is this payment. A UETR is unique in the world. Agents of two banks
+    /// may share a
+    /// member id and a `TxId`, so there the amount must agree, and with neither name nothing can be told.
+    boolean wasPaidBy(Fate other) {
+        Identity identity = message.transactions().getFirst().identity();
+        return other.isCredit()
+                && identity.isNamed()
+                && (other.amount() == amount || (identity.hasUetr() && other.isSealed()));
+    }
+
+    boolean isAccepted() {
+        return code != null && code.isEmpty();
+    }
+
+    boolean isKnownToSystem() {
+        return wasHandedOut || (code != null && !isRefused);
+    }
+
+    void madeOn(Line line) {
+        lines.addLast(line);
+        if (lines.size() > MAX_LINES) lines.removeFirst();
+    }
+
+    References references() {
+        return message.transactions().getFirst().references();
+    }
+
+    Pacs002.Entry status() {
+        Verdict pending = Verdict.pending(code == null ? "no_verdict" : code.isEmpty() ? "accepted" : "rejected");
+        return new Pacs002.Entry(
+                ticket.id(),
+                message.id(),
+                message.version(),
+                references(),
+                fate == null ? pending : fate.verdict(),
+                List.of(),
+                ticket.ref().toString(),
+                fate == null ? 0 : fate.height(),
+                fate == null ? 0 : fate.index(),
+                "",
+                "");
+    }
+}

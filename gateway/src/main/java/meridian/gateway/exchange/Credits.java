@@ -1,0 +1,152 @@
+package meridian.gateway.exchange;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.client.ProvenPage;
+import meridian.client.Reasons;
+import meridian.client.RestartedException;
+import meridian.client.core.Gateway;
+import meridian.gateway.exchange.FateStore.Position;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.FeedEntry;
+import org.jspecify.annotations.Nullable;
+
+/// Follows the bank's proven feed into a [FateStore], and says what that proves of an offer. It belongs to the
+/// exchange's
+/// loop.
+final class Credits {
+    /// The payer has used the id for something else.
+    private static final Verdict ID_REUSED = Verdict.rejected("AM05", Reasons.ID_REUSED);
+
+    private static final Verdict LAPSED = Verdict.rejected("TM01", "not_paid_in_time");
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
+
+    /// Between two questions at the end of the feed, so that a busy bank asks for several blocks at once.
+    private static final long PACE_NANOS = 10_000_000;
+
+    interface Listener {
+        /// A credit was accepted if its reference says that this bank was asked. The time is that of its page.
+        void credited(Fate credit, boolean wasAccepted, long timeMs);
+
+        /// A page has been read, and its credits are in the store.
+        void advanced();
+
+        /// The lowest height that a gateway must read again after a restart, or any that is above all.
+        long owedHeight();
+    }
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final FateStore store;
+    private final Listener listener;
+    private Position next = Position.START;
+    private Position saved = Position.START;
+    private long readMs;
+    private boolean hasCaughtUp;
+
+    Credits(Gateway gateway, Loop loop, FateStore store, Listener listener) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.store = store;
+        this.listener = listener;
+    }
+
+    void start() {
+        next = saved = store.position();
+        ask();
+    }
+
+    /// Whether it has once reached the end of the feed.
+    boolean hasCaughtUp() {
+        return hasCaughtUp;
+    }
+
+    /// It has every credit of a block from before this ledger time.
+    long readMs() {
+        return readMs;
+    }
+
+    List<Fate> fatesOf(UUID id) {
+        return store.fatesOf(id);
+    }
+
+    boolean hasLapsed(Ticket ticket) {
+        return readMs > ticket.deadlineMs();
+    }
+
+    /// Null while it may yet be paid.
+    ///
+    /// @param known the fates of its id
+    @Nullable
+    Fate fateOf(Ticket ticket, long amount, List<Fate> known) {
+        for (Fate fate : known) {
+            if (fate.payer() != ticket.payer()) continue;
+            if (fate.ref().equals(ticket.ref())) return fate;
+            if (fate.height() > 0) return Fate.unpaid(ticket, amount, ID_REUSED, fate.height(), fate.index());
+        }
+        return hasLapsed(ticket) ? Fate.unpaid(ticket, amount, LAPSED, 0, 0) : null;
+    }
+
+    /// Keeps the end of an offer, so that a copy with a later deadline does not revive it here.
+    void remember(Fate unpaid) {
+        List<Fate> known = store.fatesOf(unpaid.id());
+        if (known.stream().noneMatch(fate -> fate.payer() == unpaid.payer() && fate.height() > 0))
+            store.write(Map.of(unpaid.id(), with(known, unpaid)), saved);
+    }
+
+    private void ask() {
+        long askedNanos = loop.nanoTime();
+        var _ = gateway.post()
+                .feed(next.height(), next.restarts(), PAGE_TIMEOUT)
+                .whenComplete((page, failure) -> loop.post(() -> {
+                    if (page == null) {
+                        if (failure.getCause() instanceof RestartedException) beginAgain();
+                        loop.after(PAUSE_AFTER_FAILURE, this::ask);
+                    } else {
+                        take(page.proven(), page.restarts());
+                        loop.after(
+                                page.proven().reachesTheEnd()
+                                        ? Math.max(0, askedNanos + PACE_NANOS - loop.nanoTime())
+                                        : 0,
+                                this::ask);
+                    }
+                }));
+    }
+
+    /// A restart ceremony may have voided credits.
+    private void beginAgain() {
+        store.clear();
+        next = saved = Position.START;
+        readMs = 0;
+        hasCaughtUp = false;
+    }
+
+    private void take(ProvenPage page, int restarts) {
+        var changed = new LinkedHashMap<UUID, List<Fate>>();
+        for (FeedEntry entry : page.entries(0)) {
+            if (entry.event() != FeedEntry.Event.TRANSFER || !entry.payee()) continue;
+            Fate credit = Fate.ofCredit(entry);
+            changed.put(credit.id(), with(changed.computeIfAbsent(credit.id(), store::fatesOf), credit));
+            listener.credited(credit, Seal.isAccepted(entry.reference()), page.timeMs());
+        }
+        next = new Position(page.throughHeight() + 1, restarts);
+        saved = new Position(Math.min(next.height(), listener.owedHeight()), restarts);
+        store.write(changed, saved);
+        readMs = page.timeMs();
+        hasCaughtUp |= page.reachesTheEnd();
+        listener.advanced();
+    }
+
+    private static List<Fate> with(List<Fate> known, Fate added) {
+        if (known.isEmpty()) return List.of(added);
+        return Stream.concat(known.stream().filter(fate -> fate.payer() != added.payer()), Stream.of(added))
+                .toList();
+    }
+}

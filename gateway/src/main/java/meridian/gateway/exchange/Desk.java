@@ -1,0 +1,279 @@
+package meridian.gateway.exchange;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Supplier;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.client.post.Line;
+import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.json.Invalid;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/// The payee's side. It checks each offer, shows it to the bank's system, passes the verdict on, and ends it by what
+/// the
+/// ledger proves, never by a verdict or a clock. It belongs to the exchange's loop.
+final class Desk implements Credits.Listener {
+    private static final long MAX_BYTES_OF_A_BANK = 64 << 20;
+    private static final long MAX_BYTES = 4 * MAX_BYTES_OF_A_BANK;
+
+    /// The longest limit that a gateway can be given, and some skew.
+    private static final long LONGEST_OFFER_MS = Duration.ofMinutes(61).toMillis();
+
+    /// A gateway that starts tells of the credits of this much time before, of which another may not have told.
+    private static final long RETOLD_MS = Duration.ofMinutes(10).toMillis();
+
+    /// For so long an offer that seems misrouted may only rest on a newer register than this gateway has.
+    private static final long NEWS_NANOS = 1_500_000_000;
+
+    private static final int RECEIPTS_AT_ONCE = 8;
+    private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(2);
+    private static final String DUPLICATE = "AM05";
+    private static final String NO_SUCH_ACCOUNT = "AC03";
+
+    private record Hint(Case offer, long height, int index) {}
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Supplier<Translator> translator;
+    private final Tray tray;
+    private final Credits credits;
+    private final Notary notary;
+    private final CaseNames names = new CaseNames();
+    private final Map<Ticket.Ref, Case> open = new HashMap<>();
+    private final Map<UUID, List<Case>> byId = new HashMap<>();
+    private final NavigableSet<Case> byDeadline = new TreeSet<>(
+            Comparator.<Case>comparingLong(each -> each.ticket.deadlineMs()).thenComparingLong(each -> each.number));
+
+    /// Those that are not admitted yet, and when each came.
+    private final Map<Case, Long> held = new LinkedHashMap<>();
+
+    private final Map<Integer, Long> bytesByBank = new HashMap<>();
+    private final ArrayDeque<Hint> hints = new ArrayDeque<>();
+    private final long startedMs;
+    private long bytes;
+    private long arrived;
+    private int receiptsAsked;
+
+    /// @param translator by the present directory and register. It may throw an [UnavailableException]
+    Desk(Gateway gateway, Loop loop, FateStore store, Supplier<Translator> translator, Tray tray) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.translator = translator;
+        this.tray = tray;
+        credits = new Credits(gateway, loop, store, this);
+        notary = new Notary(gateway, loop, credits::readMs);
+        startedMs = loop.wallMillis();
+    }
+
+    Credits credits() {
+        return credits;
+    }
+
+    CaseNames names() {
+        return names;
+    }
+
+    /// One that there is no room for is dropped, which its payer takes for silence.
+    void offered(Line line, Note.Offer offer) {
+        Case made = Case.of(line.bank(), offer, gateway.genesis(), arrived++);
+        Case known = open.get(made.ticket.ref());
+        if (known != null) {
+            known.madeOn(line);
+            answer(known);
+            return;
+        }
+        boolean isFull = bytes >= MAX_BYTES || bytesByBank.getOrDefault(line.bank(), 0L) >= MAX_BYTES_OF_A_BANK;
+        if (isFull || offer.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
+        made.madeOn(line);
+        charge(made, made.weight);
+        open.put(made.ticket.ref(), made);
+        byId.computeIfAbsent(made.ticket.id(), _ -> new ArrayList<>(1)).add(made);
+        byDeadline.add(made);
+        names.add(made);
+        held.put(made, loop.nanoTime());
+        review(made);
+    }
+
+    /// Takes the verdict of the bank's system, unless the offer has one or has ended.
+    ///
+    /// @param account to credit, in place of the directory's
+    void judged(Case offer, String code, @Nullable AccountId account) {
+        if (offer.code != null || offer.fate != null) return;
+        offer.code = code;
+        if (account != null) offer.account = account;
+        tray.withdraw(offer.ticket.ref());
+        answer(offer);
+    }
+
+    /// Null while it may yet be paid, be it by a copy with a later deadline.
+    @Nullable
+    Fate fateOf(Ticket ticket) {
+        return open.containsKey(ticket.ref()) || !credits.hasCaughtUp()
+                ? null
+                : credits.fateOf(ticket, 0, credits.fatesOf(ticket.id()));
+    }
+
+    void hinted(int from, Note.Unpaid hint) {
+        Case offer = open.get(hint.ref());
+        if (offer == null || offer.ticket.payer() != from || offer.hasHint || hint.height() < 1) return;
+        offer.hasHint = true;
+        hints.add(new Hint(offer, hint.height(), hint.index()));
+        followHints();
+    }
+
+    @Override
+    public void credited(Fate credit, boolean wasAccepted, long timeMs) {
+        boolean isOfAnOffer = false;
+        for (Case offer : List.copyOf(byId.getOrDefault(credit.id(), List.of()))) {
+            isOfAnOffer |= offer.ticket.ref().equals(credit.ref());
+            var _ = weigh(offer, List.of(credit));
+        }
+        if (wasAccepted && !isOfAnOffer && timeMs >= startedMs - RETOLD_MS) tray.add(Delivery.Ended.of(credit));
+    }
+
+    @Override
+    public void advanced() {
+        while (!byDeadline.isEmpty() && credits.hasLapsed(byDeadline.first().ticket)) {
+            Case lapsed = byDeadline.first();
+            var _ = weigh(lapsed, credits.fatesOf(lapsed.ticket.id()));
+        }
+        List.copyOf(held.keySet()).forEach(this::review);
+        notary.tryAgain();
+    }
+
+    @Override
+    public long owedHeight() {
+        return tray.lowestCreditHeight();
+    }
+
+    /// Admits an offer that is held, or refuses it, if it can be told yet.
+    private void review(Case offer) {
+        if (!credits.hasCaughtUp() || !weigh(offer, credits.fatesOf(offer.ticket.id()))) return;
+        // The system sees one offer of a payment at a time, so that a verdict by UETR is never in doubt.
+        for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
+            if (other.isAdmitted && other.payment.equals(offer.payment)) return;
+        }
+        Payment read = translated(offer);
+        if (read == null) return;
+        if (read.payerBank() != offer.ticket.payer() || read.payeeBank() != gateway.bank()) {
+            if (loop.nanoTime() - requireNonNull(held.get(offer)) > NEWS_NANOS)
+                refuse(offer, read.payeeBank() == gateway.bank() ? "DNOR" : "CNOR");
+            return;
+        }
+        held.remove(offer);
+        offer.isAdmitted = true;
+        if (offer.account == null) offer.account = read.instruction().to();
+        if (offer.code == null) {
+            tray.add(
+                    new Delivery.Offered(offer.ticket, offer.amount, offer.account, offer.seal.salt(), offer.xml),
+                    () -> offer.wasHandedOut = true);
+        }
+        answer(offer);
+    }
+
+    private @Nullable Payment translated(Case offer) {
+        try {
+            return gateway.agents().cutOver() == null
+                    ? null
+                    : translator.get().translate(List.of(offer.message)).getFirst();
+        } catch (UnavailableException | Invalid _) {
+            return null;
+        }
+    }
+
+    /// Ends or refuses an offer by these fates of its id, and says whether it can still be accepted.
+    private boolean weigh(Case offer, List<Fate> known) {
+        Fate fate = credits.fateOf(offer.ticket, offer.amount, known);
+        boolean isDuplicate = known.stream().anyMatch(offer::wasPaidBy);
+        // Its payer may not know what became of the id, and finds out when it tries to cancel it.
+        if (fate != null && held.containsKey(offer))
+            notary.reject(offer, fate.isCredit() ? DUPLICATE : fate.verdict().code());
+        if (fate != null) end(offer, fate);
+        else if (isDuplicate) refuse(offer, DUPLICATE);
+        return fate == null && !isDuplicate;
+    }
+
+    /// It overrules an acceptance that has not left yet.
+    private void refuse(Case offer, String code) {
+        held.remove(offer);
+        tray.withdraw(offer.ticket.ref());
+        offer.isRefused = offer.code == null || offer.isRefused;
+        offer.code = code;
+        answer(offer);
+    }
+
+    private void answer(Case offer) {
+        if (offer.isAccepted() && offer.isAdmitted && offer.account == null) offer.code = NO_SUCH_ACCOUNT;
+        if (offer.code != null && !offer.isAccepted()) notary.reject(offer, offer.code);
+        else if (offer.isAccepted() && offer.isAdmitted) notary.accept(offer);
+    }
+
+    private void followHints() {
+        while (receiptsAsked < RECEIPTS_AT_ONCE && !hints.isEmpty()) {
+            Hint hint = hints.remove();
+            if (hint.offer.fate != null) continue;
+            receiptsAsked++;
+            var _ = gateway.receiptAt(hint.height, hint.index, RECEIPT_TIMEOUT)
+                    .whenComplete((receipt, _) -> loop.post(() -> {
+                        receiptsAsked--;
+                        if (receipt != null) endBy(hint.offer, receipt);
+                        followHints();
+                    }));
+        }
+    }
+
+    private void endBy(Case offer, Receipt receipt) {
+        boolean usedItsId = receipt.proof().bank() == offer.ticket.payer()
+                && receipt.operation().id().equals(offer.ticket.id());
+        if (offer.fate != null || !usedItsId || receipt.outcome() == Outcome.APPLIED) return;
+        end(
+                offer,
+                Fate.unpaid(
+                        offer.ticket,
+                        offer.amount,
+                        Verdict.ofUnpaid(receipt, offer.seal),
+                        receipt.height(),
+                        receipt.index()));
+    }
+
+    private void end(Case offer, Fate fate) {
+        offer.fate = fate;
+        offer.xml = new Bytes(new byte[0]);
+        offer.lines.clear();
+        charge(offer, -offer.weight);
+        open.remove(offer.ticket.ref());
+        byId.computeIfPresent(offer.ticket.id(), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
+        byDeadline.remove(offer);
+        held.remove(offer);
+        names.ended(offer);
+        tray.withdraw(offer.ticket.ref());
+        // Another of the bank's gateways may have handed it out.
+        if (!offer.isAdmitted && !offer.isKnownToSystem() && !fate.isCredit()) return;
+        if (!fate.isCredit()) credits.remember(fate);
+        tray.add(new Delivery.Ended(fate, offer.status()));
+    }
+
+    private void charge(Case offer, long weight) {
+        bytes += weight;
+        bytesByBank.merge(offer.ticket.payer(), weight, Long::sum);
+    }
+}

@@ -1,0 +1,120 @@
+package meridian.gateway.exchange;
+
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.Translator;
+import meridian.protocol.port.Loop;
+import meridian.transport.loop.ThreadLoop;
+import org.jspecify.annotations.Nullable;
+
+/// Runs one bank's [Exchange] on real threads and files, from its first use. Until then the bank has no thread,
+/// connection or file for
+/// it. A failure ends only the exchange, and the next call begins another.
+public final class ExchangeHost implements AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(ExchangeHost.class.getName());
+    private static final Duration CLOSING = Duration.ofSeconds(2);
+
+    /// Shared by all the banks of a process, and each made when one first needs it.
+    private static final Map<Integer, Loop> THREADS = new ConcurrentHashMap<>();
+
+    private static final int MAX_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+    private final Gateway gateway;
+    private final Path folder;
+    private final Supplier<Translator> translator;
+    private @Nullable Life life;
+    private boolean isClosed;
+
+    /// For the gateway with this data folder.
+    public ExchangeHost(Gateway gateway, Path data, Supplier<Translator> translator) {
+        this.gateway = gateway;
+        this.translator = translator;
+        folder = data.resolve("credits.1-" + gateway.genesis().hash() + "-" + gateway.bank());
+    }
+
+    /// Begins at once if an earlier process had, so that the index of credits keeps up with the feed.
+    public void resume() {
+        if (Files.exists(folder)) {
+            var _ = exchange();
+        }
+    }
+
+    /// Call it only after the switch to version 3 of the rules.
+    public synchronized Exchange exchange() {
+        if (isClosed) throw new UnavailableException("the gateway has stopped");
+        if (life == null || life.hasEnded) {
+            life = new Life();
+            life.exchange.start();
+        }
+        return life.exchange;
+    }
+
+    @Override
+    public void close() {
+        Life last;
+        synchronized (this) {
+            isClosed = true;
+            last = life;
+        }
+        if (last == null) return;
+        CompletableFuture.runAsync(last::end, last.thread::post)
+                .completeOnTimeout(null, CLOSING.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+
+    /// One exchange's share of a thread.
+    private final class Life implements Loop {
+        final Loop thread =
+                THREADS.computeIfAbsent(gateway.bank() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
+        final RocksFates store = new RocksFates(folder);
+        final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, translator);
+        volatile boolean hasEnded;
+
+        @Override
+        public void post(Runnable task) {
+            thread.post(() -> run(task));
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            thread.after(delayNanos, () -> run(task));
+        }
+
+        @Override
+        public long nanoTime() {
+            return thread.nanoTime();
+        }
+
+        @Override
+        public long wallMillis() {
+            return thread.wallMillis();
+        }
+
+        private void run(Runnable task) {
+            try {
+                if (!hasEnded) task.run();
+            } catch (RuntimeException e) {
+                LOG.log(
+                        Level.ERROR,
+                        "the messages of " + gateway.roster().nameOfBank(gateway.bank()) + " have stopped: " + e,
+                        e);
+                end();
+            }
+        }
+
+        void end() {
+            if (!hasEnded) store.close();
+            hasEnded = true;
+        }
+    }
+}

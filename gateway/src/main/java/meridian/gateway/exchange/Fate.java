@@ -1,0 +1,73 @@
+package meridian.gateway.exchange;
+
+import java.util.UUID;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/// What is proven to have become of one bank's id, as far as the payee is concerned.
+///
+/// @param account that was credited, or null
+/// @param isSealed whether it comes from a message, and not from a bare transfer
+/// @param height of the operation that used the id, or 0 if the offer has lapsed
+public record Fate(
+        int payer,
+        UUID id,
+        Ticket.Ref ref,
+        long amount,
+        Verdict verdict,
+        @Nullable AccountId account,
+        boolean isSealed,
+        long height,
+        int index)
+        implements Writable {
+    private static final int MAX_TEXT_BYTES = 64;
+
+    static Fate ofCredit(FeedEntry credit) {
+        int payer = credit.counterparty().bank();
+        return new Fate(
+                payer,
+                credit.id(),
+                Ticket.Ref.of(payer, credit.id(), credit.reference(), credit.amount()),
+                credit.amount(),
+                Verdict.PAID,
+                credit.account(),
+                Seal.keyIdOf(credit.reference()).isPresent(),
+                credit.height(),
+                credit.index());
+    }
+
+    static Fate unpaid(Ticket ticket, long amount, Verdict verdict, long height, int index) {
+        return new Fate(ticket.payer(), ticket.id(), ticket.ref(), amount, verdict, null, true, height, index);
+    }
+
+    public boolean isCredit() {
+        return account != null;
+    }
+
+    static Fate read(Reader in) {
+        return new Fate(
+                in.u16(),
+                Ticket.readId(in),
+                Ticket.Ref.read(in),
+                in.u64(),
+                new Verdict(in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES)),
+                in.optional(key -> AccountId.ofKey(key.i64())),
+                in.bool(),
+                in.u64(),
+                in.u32());
+    }
+
+    @Override
+    public void write(Writer out) {
+        Ticket.writeId(out.u16(payer), id).put(ref).u64(amount);
+        out.text(verdict.status()).text(verdict.code()).text(verdict.detail()).bool(account != null);
+        if (account != null) out.i64(account.key());
+        out.bool(isSealed).u64(height).u32(index);
+    }
+}

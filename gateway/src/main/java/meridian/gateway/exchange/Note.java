@@ -1,0 +1,57 @@
+package meridian.gateway.exchange;
+
+import java.util.UUID;
+import meridian.gateway.iso.Seal;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Variants;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+
+/// What one bank's gateway says to another's in a letter. Each may arrive more than once.
+sealed interface Note extends Writable {
+    Variants<Note> VARIANTS = new Variants<Note>("note")
+            .with(1, Offer.class, Offer::read)
+            .with(2, Answer.class, in -> new Answer(SignedVerdict.read(in)))
+            .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()));
+
+    /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
+    record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes xml) implements Note {
+        static Offer read(Reader in) {
+            UUID id = Ticket.readId(in);
+            int keyId = in.u16() << Short.SIZE | in.u16();
+            return new Offer(
+                    id, keyId, new Bytes(in.raw(Seal.SALT_BYTES)), in.u64(), new Bytes(in.bytes(in.remaining())));
+        }
+
+        @Override
+        public void write(Writer out) {
+            Ticket.writeId(out, id).u16(keyId >>> Short.SIZE).u16(keyId & 0xFFFF);
+            out.raw(salt.array()).u64(deadlineMs).put(xml);
+        }
+    }
+
+    /// From the payee.
+    record Answer(SignedVerdict verdict) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.put(verdict);
+        }
+    }
+
+    /// From the payer: where the ledger shows that an offer will never be paid. It is only a hint, which spares the
+    /// payee the
+    /// wait for the deadline.
+    record Unpaid(Ticket.Ref ref, long height, int index) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.put(ref).u64(height).u32(index);
+        }
+    }
+
+    static byte[] encode(Note note) {
+        var out = new Writer();
+        VARIANTS.write(out, note);
+        return out.toBytes();
+    }
+}

@@ -1,0 +1,104 @@
+package meridian.gateway.exchange;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import meridian.client.core.Gateway;
+import meridian.client.post.Letter;
+import meridian.client.post.Post;
+import meridian.gateway.iso.Obstacle;
+import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Roster;
+
+/// The payer's side: the offers that wait for a verdict. They are lost with the gateway, and the bank's system then
+/// sends its message again. It belongs to the exchange's loop.
+final class Offers {
+    /// A verdict, or why there is none.
+    sealed interface Heard {
+        record Said(SignedVerdict verdict) implements Heard {}
+
+        record Nothing(Obstacle why) implements Heard {}
+    }
+
+    private record Open(
+            Ticket.Ref ref, int payee, Letter letter, long endNanos, long number, CompletableFuture<Heard> heard) {}
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Post post;
+    private final Map<Ticket.Ref, Open> open = new HashMap<>();
+    private final NavigableSet<Open> byEnd;
+    private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
+    private long opened;
+
+    Offers(Gateway gateway, Loop loop, Post post) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.post = post;
+        long origin = loop.nanoTime();
+        byEnd = new TreeSet<>(
+                Comparator.<Open>comparingLong(each -> each.endNanos - origin).thenComparingLong(Open::number));
+    }
+
+    /// A resend joins the offer that is open.
+    CompletableFuture<Heard> make(int payee, Ticket.Ref ref, long deadlineMs, byte[] offer) {
+        Open earlier = open.get(ref);
+        if (earlier != null) return earlier.heard;
+        long leftMs = deadlineMs - loop.wallMillis();
+        if (leftMs <= 0) return nothing(Obstacle.TOO_LATE_TO_ASK);
+        if (isSuspended(payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
+        Letter letter = post.send(payee, offer);
+        if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
+        var made = new Open(
+                ref,
+                payee,
+                letter,
+                loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMs),
+                opened++,
+                new CompletableFuture<>());
+        open.put(ref, made);
+        byEnd.add(made);
+        return made.heard;
+    }
+
+    void answered(int from, SignedVerdict verdict) {
+        Open offer = open.get(verdict.word().ref());
+        if (offer != null && offer.payee == from && isSignedBy(from, verdict)) close(offer, new Heard.Said(verdict));
+    }
+
+    void tick() {
+        while (!byEnd.isEmpty() && byEnd.first().endNanos - loop.nanoTime() <= 0)
+            close(byEnd.first(), new Heard.Nothing(Obstacle.PAYEE_SILENT));
+    }
+
+    private boolean isSuspended(int bank) {
+        Roster roster = gateway.roster();
+        return roster.hasBank(bank) && roster.bank(bank).suspended();
+    }
+
+    private boolean isSignedBy(int bank, SignedVerdict verdict) {
+        SignedVerdict.Stamp stamp = verdict.stamp();
+        if (stamp.root().payee() != bank || !gateway.roster().mayPay(bank, stamp.key())) return false;
+        if (!stamp.equals(lastChecked.get(bank))
+                && !stamp.isValid(gateway.post().domain())) return false;
+        lastChecked.put(bank, stamp);
+        return verdict.isUnderItsStamp();
+    }
+
+    private void close(Open offer, Heard heard) {
+        open.remove(offer.ref);
+        byEnd.remove(offer);
+        post.withdraw(offer.payee, offer.letter);
+        offer.heard.complete(heard);
+    }
+
+    private static CompletableFuture<Heard> nothing(Obstacle why) {
+        return completedFuture(new Heard.Nothing(why));
+    }
+}

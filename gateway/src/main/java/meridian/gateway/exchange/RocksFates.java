@@ -1,0 +1,129 @@
+package meridian.gateway.exchange;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/// The [FateStore] in a gateway's data folder. It has no log, since RocksDB could replay a later position over entries
+/// that it has lost.
+final class RocksFates implements FateStore, AutoCloseable {
+    private static final byte[] POSITION = {0};
+    private static final long WRITE_BUFFER_BYTES = 4 << 20;
+    private static final int FILTER_BITS_PER_KEY = 10;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    /// For all the banks of a process.
+    private static final Cache CACHE = new LRUCache(32 << 20);
+
+    private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
+    private final Options options = new Options()
+            .setCreateIfMissing(true)
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            .setTableFormatConfig(
+                    new BlockBasedTableConfig().setFilterPolicy(filter).setBlockCache(CACHE))
+            .setStatsDumpPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2);
+    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+    private final Path folder;
+    private @Nullable RocksDB db;
+
+    private interface Access<T> {
+        T on(RocksDB db) throws RocksDBException;
+    }
+
+    /// It opens at its first use.
+    RocksFates(Path folder) {
+        this.folder = folder;
+    }
+
+    @Override
+    public Position position() {
+        return read(POSITION, in -> new Position(in.u64(), (int) in.i64()), Position.START);
+    }
+
+    @Override
+    public List<Fate> fatesOf(UUID id) {
+        return read(keyOf(id), in -> in.list(in.remaining(), Fate::read), List.of());
+    }
+
+    @Override
+    public void write(Map<UUID, List<Fate>> fates, Position position) {
+        var _ = access(open -> {
+            try (var batch = new WriteBatch()) {
+                for (var each : fates.entrySet())
+                    batch.put(
+                            keyOf(each.getKey()),
+                            new Writer().list(each.getValue()).toBytes());
+                batch.put(
+                        POSITION,
+                        new Writer()
+                                .u64(position.height())
+                                .i64(position.restarts())
+                                .toBytes());
+                open.write(unlogged, batch);
+                return position;
+            }
+        });
+    }
+
+    @Override
+    public void clear() {
+        if (db != null) db.close();
+        db = null;
+        try {
+            RocksDB.destroyDB(folder.toString(), options);
+        } catch (RocksDBException e) {
+            throw new UncheckedIOException(new IOException("cannot delete " + folder, e));
+        }
+    }
+
+    @Override
+    public void close() {
+        if (db != null) db.close();
+        unlogged.close();
+        options.close();
+        filter.close();
+    }
+
+    private <T> T read(byte[] key, Function<Reader, T> read, T absent) {
+        return access(open -> {
+            byte[] stored = open.get(key);
+            return stored == null ? absent : Reader.decode(stored, read);
+        });
+    }
+
+    private <T> T access(Access<T> access) {
+        try {
+            if (db == null) db = RocksDB.open(options, folder.toString());
+            return access.on(db);
+        } catch (RocksDBException e) {
+            clear();
+            throw new UncheckedIOException(new IOException("the index of credits failed, and is begun anew", e));
+        }
+    }
+
+    private static byte[] keyOf(UUID id) {
+        return Ticket.writeId(new Writer(2 * Long.BYTES), id).toBytes();
+    }
+}

@@ -1,0 +1,79 @@
+package meridian.gateway.exchange;
+
+import java.util.HexFormat;
+import java.util.UUID;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.json.Invalid;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
+
+/// All that any of the payee's gateways needs to find what became of an offer.
+///
+/// @param ref stands for the payer, the id, the seal and the amount together
+/// @param deadlineMs the last ledger time at which it can be paid
+public record Ticket(int payer, UUID id, Ref ref, long deadlineMs) implements Writable {
+    private static final int BYTES = 42;
+
+    /// Names one payment's terms. A transfer has the same one only if it pays just what was offered.
+    public record Ref(long high, long low) implements Writable {
+        /// Tells it from a bank's own reference in the same element. Together they have 35 characters.
+        static final String PREFIX = "MRD";
+
+        public static Ref of(int payer, UUID id, Reference seal, long amount) {
+            Hash hash = Sha256.of(
+                    "offer-ref/1",
+                    out -> writeId(out.u16(payer), id)
+                            .bytes(Seal.untagged(seal))
+                            .u64(amount));
+            return new Ref(hash.a(), hash.b());
+        }
+
+        static Ref read(Reader in) {
+            return new Ref(in.i64(), in.i64());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.i64(high).i64(low);
+        }
+
+        @Override
+        public String toString() {
+            return PREFIX + HexFormat.of().toHexDigits(high) + HexFormat.of().toHexDigits(low);
+        }
+    }
+
+    /// Reads what [#toString] wrote.
+    public static Ticket parse(String text) {
+        try {
+            return Reader.decode(
+                    Bytes.fromHex(text, BYTES).array(), in -> new Ticket(in.u16(), readId(in), Ref.read(in), in.u64()));
+        } catch (MalformedException _) {
+            throw new Invalid("invalid_ticket", "this is not the ticket of a message in the inbox");
+        }
+    }
+
+    static UUID readId(Reader in) {
+        return new UUID(in.i64(), in.i64());
+    }
+
+    static Writer writeId(Writer out, UUID id) {
+        return out.i64(id.getMostSignificantBits()).i64(id.getLeastSignificantBits());
+    }
+
+    @Override
+    public void write(Writer out) {
+        writeId(out.u16(payer), id).put(ref).u64(deadlineMs);
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(encoded());
+    }
+}

@@ -1,0 +1,177 @@
+package meridian.gateway.exchange;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import meridian.protocol.port.Loop;
+
+/// What waits for the bank's system, and the polls that wait for it. An answer to a poll can be lost, so an offer is
+/// handed
+/// out again until it has a verdict, and an outcome a few times unless its page is acknowledged. It belongs to the
+/// exchange's loop.
+public final class Tray {
+    private static final long OFFER_PAUSE_NANOS = 1_000_000_000;
+    private static final List<Duration> OUTCOME_PAUSES =
+            List.of(Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofSeconds(60));
+    private static final int MAX_OUTCOMES = 50_000;
+    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final int MAX_POLLS = 256;
+    private static final int PAGES_KEPT = 1024;
+
+    /// The answer to one poll.
+    ///
+    /// @param ack says in a later poll that this one has arrived
+    public record Page(List<Delivery> messages, long ack) {}
+
+    private static final class Slot {
+        final Ticket.Ref ref;
+        final Delivery delivery;
+        final long number;
+        final Runnable onHandedOut;
+        long dueNanos;
+        int handings;
+
+        Slot(Ticket.Ref ref, Delivery delivery, long number, Runnable onHandedOut) {
+            this.ref = ref;
+            this.delivery = delivery;
+            this.number = number;
+            this.onHandedOut = onHandedOut;
+        }
+    }
+
+    /// The slots of one kind, by age and by when they are next to be handed out.
+    private final class Pile {
+        final SequencedMap<Ticket.Ref, Slot> byRef = new LinkedHashMap<>();
+        final NavigableSet<Slot> byDue = new TreeSet<>(
+                Comparator.<Slot>comparingLong(slot -> slot.dueNanos).thenComparingLong(slot -> slot.number));
+
+        void add(Ticket.Ref ref, Delivery delivery, Runnable onHandedOut) {
+            remove(ref);
+            var slot = new Slot(ref, delivery, added++, onHandedOut);
+            slot.dueNanos = now();
+            byRef.put(ref, slot);
+            byDue.add(slot);
+            if (polls.isEmpty() || isServingPlanned) return;
+            isServingPlanned = true;
+            loop.post(Tray.this::serve);
+        }
+
+        void remove(Ticket.Ref ref) {
+            Slot slot = byRef.remove(ref);
+            if (slot != null) byDue.remove(slot);
+        }
+
+        boolean hasDue() {
+            return !byDue.isEmpty() && byDue.first().dueNanos <= now();
+        }
+
+        void postpone(Slot slot, long nanos) {
+            byDue.remove(slot);
+            slot.dueNanos = now() + nanos;
+            byDue.add(slot);
+        }
+    }
+
+    private record Poll(int limit, long endNanos, CompletableFuture<Page> answer) {}
+
+    private final Loop loop;
+    private final long originNanos;
+    private final Pile offers = new Pile();
+    private final Pile outcomes = new Pile();
+    private final ArrayDeque<Poll> polls = new ArrayDeque<>();
+    private final SequencedMap<Long, List<Slot>> pages = new LinkedHashMap<>();
+    private long added;
+    private long nextAck;
+    private boolean isServingPlanned;
+
+    /// @param firstAck drawn at random, so that another life's acknowledges nothing here
+    Tray(Loop loop, long firstAck) {
+        this.loop = loop;
+        originNanos = loop.nanoTime();
+        nextAck = firstAck;
+    }
+
+    void add(Delivery.Offered offer, Runnable onHandedOut) {
+        offers.add(offer.ticket().ref(), offer, onHandedOut);
+    }
+
+    void withdraw(Ticket.Ref offer) {
+        offers.remove(offer);
+    }
+
+    void add(Delivery.Ended outcome) {
+        outcomes.add(outcome.fate().ref(), outcome, () -> {});
+        if (outcomes.byRef.size() > MAX_OUTCOMES)
+            outcomes.remove(outcomes.byRef.firstEntry().getKey());
+    }
+
+    /// Of the oldest credit that is still here, since they come in the ledger's order.
+    long lowestCreditHeight() {
+        for (Slot slot : outcomes.byRef.values()) {
+            if (slot.delivery instanceof Delivery.Ended(Fate fate, var _) && fate.isCredit()) return fate.height();
+        }
+        return Long.MAX_VALUE;
+    }
+
+    CompletableFuture<Page> poll(long ack, int limit, Duration timeout) {
+        for (Slot slot : Objects.requireNonNullElse(pages.remove(ack), List.<Slot>of())) {
+            if (slot.equals(outcomes.byRef.get(slot.ref))) outcomes.remove(slot.ref);
+        }
+        var poll = new Poll(limit, now() + timeout.toNanos(), new CompletableFuture<>());
+        polls.add(poll);
+        serve();
+        if (polls.size() > MAX_POLLS) answer(polls.removeFirst());
+        if (!timeout.isPositive() && polls.removeLastOccurrence(poll)) answer(poll);
+        return poll.answer;
+    }
+
+    void tick() {
+        serve();
+        for (Poll poll : List.copyOf(polls)) {
+            if (poll.endNanos <= now() && polls.remove(poll)) answer(poll);
+        }
+    }
+
+    /// The newest poll comes first, since an old one is likelier to have lost its caller.
+    private void serve() {
+        isServingPlanned = false;
+        while (!polls.isEmpty() && (offers.hasDue() || outcomes.hasDue())) answer(polls.removeLast());
+    }
+
+    private void answer(Poll poll) {
+        var messages = new ArrayList<Delivery>();
+        for (int bytes = 0; offers.hasDue() && messages.size() < poll.limit && bytes < MAX_PAGE_BYTES; ) {
+            Slot slot = offers.byDue.first();
+            offers.postpone(slot, OFFER_PAUSE_NANOS);
+            slot.onHandedOut.run();
+            messages.add(slot.delivery);
+            if (slot.delivery instanceof Delivery.Offered offer)
+                bytes += offer.xml().size();
+        }
+        var handed = new ArrayList<Slot>();
+        while (outcomes.hasDue() && messages.size() < poll.limit) {
+            Slot slot = outcomes.byDue.first();
+            if (slot.handings < OUTCOME_PAUSES.size())
+                outcomes.postpone(slot, OUTCOME_PAUSES.get(slot.handings++).toNanos());
+            else outcomes.remove(slot.ref);
+            messages.add(slot.delivery);
+            handed.add(slot);
+        }
+        long ack = nextAck++;
+        if (!handed.isEmpty()) pages.put(ack, handed);
+        if (pages.size() > PAGES_KEPT) pages.pollFirstEntry();
+        poll.answer.complete(new Page(messages, ack));
+    }
+
+    private long now() {
+        return loop.nanoTime() - originNanos;
+    }
+}

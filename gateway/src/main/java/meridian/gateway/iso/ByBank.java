@@ -1,0 +1,33 @@
+package meridian.gateway.iso;
+
+import java.time.Duration;
+import java.time.ZoneId;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
+
+/// The terms of a transaction that travels between two banks. Each finds only its own customer's account, and the
+/// limit of an instant payment holds for every one.
+///
+/// @param bank the one that reads it
+/// @param defaultAccount for a customer of that bank whom the directory does not have
+/// @param zone of a `CreDtTm` that has no offset, if it is known
+public record ByBank(
+        int bank,
+        @Nullable AccountId defaultAccount,
+        @Nullable ZoneId zone) {
+    /// By how much a sender's clock may be wrong.
+    private static final long SKEW_MS = Duration.ofMinutes(1).toMillis();
+
+    /// Every zone's offset is a multiple of it.
+    private static final long QUARTER_MS = Duration.ofMinutes(15).toMillis();
+
+    /// From when the limit runs. A resend has the same stamp, and so the same deadline. A stamp with no offset is read
+    /// in whichever zone makes it recent. If none does, or it lies far ahead, the limit runs from now.
+    long startOf(Identity identity, long nowMs) {
+        Age age = Age.of(identity, zone);
+        if (age.earliestMs() > nowMs + SKEW_MS || age.latestMs() == Long.MAX_VALUE) return nowMs;
+        if (age.earliestMs() == age.latestMs()) return Math.max(0, age.latestMs());
+        long aheadMs = Math.floorMod(age.earliestMs() - nowMs + SKEW_MS, QUARTER_MS) - SKEW_MS;
+        return aheadMs <= SKEW_MS && nowMs + aheadMs <= age.latestMs() ? nowMs + aheadMs : nowMs;
+    }
+}

@@ -1,0 +1,51 @@
+package meridian.gateway.iso;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.xml.namespace.QName;
+
+/// An element of a message that is passed on or read whole, less its comments and prefixes.
+///
+/// @param content texts and elements, in order
+public record Element(String namespace, String name, Map<QName, String> attributes, List<Object> content) {
+    public List<Element> children() {
+        var children = new ArrayList<Element>();
+        for (Object part : content) {
+            if (part instanceof Element child) children.add(child);
+        }
+        return children;
+    }
+
+    /// All that lie at this path below it.
+    public List<Element> at(String... path) {
+        List<Element> found = List.of(this);
+        for (String step : path) {
+            var next = new ArrayList<Element>(1);
+            for (Element parent : found) {
+                for (Object part : parent.content) {
+                    if (part instanceof Element child && child.name.equals(step)) next.add(child);
+                }
+            }
+            found = next;
+        }
+        return found;
+    }
+
+    /// The text of the one element at this path, or empty if there is none.
+    ///
+    /// @throws Invalid if there are several
+    public String text(String... path) {
+        List<Element> found = at(path);
+        if (found.size() > 1) throw Pacs008.malformed(null, String.join("/", path) + " is given twice");
+        var text = new StringBuilder();
+        for (Object part : found.isEmpty() ? List.of() : found.getFirst().content) {
+            if (part instanceof String piece) text.append(piece);
+        }
+        return text.toString().strip();
+    }
+
+    Element holding(List<?> other) {
+        return new Element(namespace, name, attributes, List.copyOf(other));
+    }
+}

@@ -1,0 +1,72 @@
+package meridian.gateway.exchange;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Bytes;
+import org.junit.jupiter.api.Test;
+
+class TrayTest {
+    private static final Ticket TICKET = new Ticket(0, new UUID(1, 2), new Ticket.Ref(3, 4), 0);
+
+    private long nanos;
+    private final Tray tray = new Tray(
+            new Loop() {
+                @Override
+                public void post(Runnable task) {
+                    task.run();
+                }
+
+                @Override
+                public void after(long delayNanos, Runnable task) {}
+
+                @Override
+                public long nanoTime() {
+                    return nanos;
+                }
+
+                @Override
+                public long wallMillis() {
+                    return 0;
+                }
+            },
+            1);
+
+    private Tray.Page pollAfter(int seconds, long ack) {
+        nanos += Duration.ofSeconds(seconds).toNanos();
+        return tray.poll(ack, 10, Duration.ZERO).join();
+    }
+
+    @Test
+    void anOfferComesAgainUntilItHasAVerdict() {
+        var offer = new Delivery.Offered(TICKET, 1, null, "", new Bytes(new byte[1]));
+        CompletableFuture<Tray.Page> waiting = tray.poll(0, 10, Duration.ofSeconds(30));
+        tray.add(offer, () -> {});
+
+        assertEquals(List.of(offer), waiting.resultNow().messages());
+        assertEquals(List.of(), pollAfter(0, waiting.resultNow().ack()).messages());
+        assertEquals(List.of(offer), pollAfter(1, 0).messages());
+        tray.withdraw(TICKET.ref());
+        assertEquals(List.of(), pollAfter(1, 0).messages());
+    }
+
+    @Test
+    void aCreditComesAgainAndIsOwedAcrossARestartUntilItIsAcknowledged() {
+        var credit = Delivery.Ended.of(
+                new Fate(0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), true, 7, 0));
+        tray.add(credit);
+        assertEquals(List.of(credit), pollAfter(0, 0).messages());
+        Tray.Page again = pollAfter(3, 0);
+        assertEquals(List.of(credit), again.messages());
+        assertEquals(7, tray.lowestCreditHeight());
+
+        assertEquals(List.of(), pollAfter(100, again.ack()).messages());
+        assertEquals(Long.MAX_VALUE, tray.lowestCreditHeight());
+    }
+}

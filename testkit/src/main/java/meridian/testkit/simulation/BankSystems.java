@@ -1,0 +1,231 @@
+package meridian.testkit.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.client.Await;
+import meridian.client.core.Gateway;
+import meridian.gateway.exchange.Delivery;
+import meridian.gateway.exchange.Exchange;
+import meridian.gateway.exchange.Fate;
+import meridian.gateway.exchange.FateStore;
+import meridian.gateway.exchange.Ticket;
+import meridian.gateway.exchange.Tray;
+import meridian.gateway.iso.ByBank;
+import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Payers;
+import meridian.gateway.iso.Posted;
+import meridian.gateway.iso.Route;
+import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.SystemVerdict;
+import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Amount;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Operations;
+import meridian.protocol.port.Loop;
+import meridian.testkit.invariant.Agreement;
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.simulation.machine.Dice;
+
+/// What banks' own systems can do with messages at simulated gateways. Every final status goes to an [Agreement].
+public final class BankSystems {
+    /// Has enough for any small amount.
+    private static final int PAYER = 0;
+
+    private static final int PAYEE = 20;
+    private static final SaltKeys KEYS = new SaltKeys(List.of(Hash.ZERO));
+
+    private record Life(Gateway core, Exchange exchange, Loop loop) {}
+
+    private final Consortium consortium;
+    private final Dice dice;
+    private final Agreement agreement;
+    private final Map<String, Life> lives = new HashMap<>();
+
+    public BankSystems(Consortium consortium, Dice dice) {
+        this.consortium = consortium;
+        this.dice = dice;
+        agreement = new Agreement(consortium.checker());
+        var announced = new HashSet<Hash>();
+        // What an offer becomes depends on its verdict, so the checker is told of it as it is signed.
+        consortium.network().tap((machine, message) -> {
+            if (!(message instanceof ClientMessage.Submit(Batch batch))
+                    || !machine.startsWith("gateway")
+                    || !announced.add(batch.hash())) return;
+            int bank = batch.header().bank();
+            for (Operation operation : Operations.unpack(bank, batch.operations())) {
+                if (!agreement.wasMade(new Offer(bank, operation.id()))) continue;
+                var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
+            }
+        });
+    }
+
+    public Agreement agreement() {
+        return agreement;
+    }
+
+    /// A pacs.008 that is stamped with the ledger's time. No directory has its accounts.
+    public String pacs008(Offer offer, int payee, long amount) {
+        Genesis genesis = consortium.genesis();
+        return """
+                <FIToFICstmrCdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+                <CdtTrfTxInf><PmtId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt Ccy="%s">%s</IntrBkSttlmAmt>
+                <DbtrAcct><Id><Othr><Id>11</Id></Othr></Id></DbtrAcct><CdtrAcct><Id><Othr><Id>22</Id></Othr></Id></CdtrAcct>
+                <DbtrAgt><FinInstnId><Othr><Id>bank:%s</Id></Othr></FinInstnId></DbtrAgt>
+                <CdtrAgt><FinInstnId><Othr><Id>bank:%s</Id></Othr></FinInstnId></CdtrAgt></CdtTrfTxInf></FIToFICstmrCdtTrf>
+                """.formatted(
+                Instant.ofEpochMilli(
+                        consortium.chain().commitAt(consortium.chain().height()).timeMillis()),
+                offer.id(),
+                genesis.currency(),
+                Amount.format(amount, genesis.decimals()),
+                consortium.bank(offer.payer()),
+                consortium.bank(payee));
+    }
+
+    /// Gives `then` the status, unless the gateway dies first. So do all the calls here.
+    public void send(SimGateway gateway, Offer offer, String pacs008, Duration timeout, Consumer<Pacs002.Entry> then) {
+        agreement.made(offer);
+        Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1);
+        call(
+                gateway,
+                life -> {
+                    var payments = translator(life.core, life.loop)
+                            .translate(posted.document().messages());
+                    var settler = new Settler(life.core, KEYS, 0, null, life.loop::nanoTime, life.loop::post);
+                    return life.exchange
+                            .pay(settler, payments, posted.cuttings(), Await.DEFAULT, timeout)
+                            .thenApply(settled -> Map.entry(
+                                    settled.settlements().getFirst().answer(),
+                                    settled.entries(payments).toList().getFirst()));
+                },
+                answered -> {
+                    var _ = consortium.checker().banks().certifiedHeightFor(answered.getKey());
+                    heard("payer", offer, answered.getValue().verdict());
+                    then.accept(answered.getValue());
+                });
+    }
+
+    public void poll(SimGateway gateway, long ack, Duration timeout, Consumer<Tray.Page> then) {
+        call(gateway, life -> life.exchange.poll(ack, 100, timeout), page -> {
+            for (Delivery message : page.messages()) {
+                if (message instanceof Delivery.Ended ended) heard(ended.fate());
+            }
+            then.accept(page);
+        });
+    }
+
+    /// Sends a verdict, which accepts if its code is empty.
+    public void judge(SimGateway gateway, Ticket ticket, String code) {
+        var offer = new Offer(ticket.payer(), ticket.id());
+        if (code.isEmpty()) agreement.accepted(offer);
+        String pacs002 = """
+                <FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>%s</TxSts>
+                <StsRsnInf><Rsn><Cd>%s</Cd></Rsn></StsRsnInf><AcctSvcrRef>%s</AcctSvcrRef></TxInfAndSts></FIToFIPmtStsRpt>
+                """.formatted(ticket.id(), code.isEmpty() ? "ACCP" : "RJCT", code, ticket.ref());
+        var verdicts = SystemVerdict.allIn(Pacs008.readAndKeep(pacs002.getBytes(UTF_8), null, 1)
+                .others()
+                .getFirst()
+                .element());
+        call(
+                gateway,
+                life -> life.exchange.judge(verdicts, Duration.ofSeconds(2)),
+                statuses -> heard("payee", offer, statuses.getFirst().verdict()));
+    }
+
+    /// Gives `then` the outcome only if there is one.
+    public void ask(SimGateway gateway, Ticket ticket, Consumer<Fate> then) {
+        call(
+                gateway,
+                life -> life.exchange.outcomeOf(ticket),
+                found -> found.map(Delivery.Ended::fate).ifPresent(fate -> {
+                    heard(fate);
+                    then.accept(fate);
+                }));
+    }
+
+    private void heard(Fate fate) {
+        heard("payee", new Offer(fate.payer(), fate.id()), fate.verdict());
+    }
+
+    private void heard(String who, Offer offer, Verdict verdict) {
+        if (!verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
+    }
+
+    private <T> void call(SimGateway gateway, Function<Life, CompletableFuture<T>> request, Consumer<T> then) {
+        if (!gateway.isUp() || gateway.isPaused() || gateway.core().agents().cutOver() == null) return;
+        gateway.process().run(() -> {
+            // A step of its own, since a future would swallow a failed check.
+            var _ = request.apply(lifeOf(gateway))
+                    .whenComplete((value, failure) -> consortium.after(Duration.ZERO, () -> {
+                        if (failure != null) throw new AssertionError(gateway + " failed a message", failure);
+                        then.accept(value);
+                    }));
+        });
+    }
+
+    private Life lifeOf(SimGateway gateway) {
+        Gateway core = gateway.core();
+        Life life = lives.get(gateway.name());
+        if (life != null && life.core.equals(core)) return life;
+        Loop loop = gateway.loop("messages");
+        life = new Life(core, new Exchange(core, loop, dice.fork(), new Fates(), () -> translator(core, loop)), loop);
+        lives.put(gateway.name(), life);
+        life.exchange.start();
+        return life;
+    }
+
+    private static Translator translator(Gateway core, Loop loop) {
+        Payers payers = Settler.payersAt(core);
+        var account = new AccountId(core.bank(), core.bank() == OfferTraffic.PAYEE ? PAYEE : PAYER);
+        return new Translator(
+                Directory.of(payers.roster()),
+                payers,
+                Route.INSTANT_LIMIT,
+                loop.wallMillis(),
+                new ByBank(core.bank(), account, null));
+    }
+
+    /// It ends with its process, as a real one may.
+    private static final class Fates implements FateStore {
+        private final Map<UUID, List<Fate>> byId = new HashMap<>();
+
+        @Override
+        public FateStore.Position position() {
+            return FateStore.Position.START;
+        }
+
+        @Override
+        public List<Fate> fatesOf(UUID id) {
+            return byId.getOrDefault(id, List.of());
+        }
+
+        @Override
+        public void write(Map<UUID, List<Fate>> fates, FateStore.Position position) {
+            byId.putAll(fates);
+        }
+
+        @Override
+        public void clear() {
+            byId.clear();
+        }
+    }
+}
