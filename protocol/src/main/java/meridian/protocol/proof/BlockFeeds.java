@@ -79,7 +79,7 @@ public final class BlockFeeds {
         return new FeedPage.InBlock(TreePath.in(tree, position), results.summary());
     }
 
-    private static void list(List<? extends BankOperations> batches, BlockResults results, FeedEntries.Sink sink) {
+    public static void list(List<? extends BankOperations> batches, BlockResults results, FeedEntries.Sink sink) {
         int banks = results.summary().bankNames().leaves();
         FeedEntries.list(batches, results.batches(), results.feeds().effects(), banks, sink);
     }

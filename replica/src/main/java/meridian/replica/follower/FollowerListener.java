@@ -1,10 +1,12 @@
 package meridian.replica.follower;
 
+import java.util.List;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.ExecutedBlock;
+import meridian.replica.storage.StoredBlock;
 
 /// Hears from the pipeline, on the execution loop. Clients wait for that loop, so a listener posts its work elsewhere.
 public interface FollowerListener {
@@ -30,6 +32,9 @@ public interface FollowerListener {
 
     /// The next final block was executed. Nothing of it is on disk yet, and it may not be certified yet.
     default void executed(ExecutedBlock block) {}
+
+    /// The next blocks are certified, and on their way to the block log. No read has been answered from them yet.
+    default void storing(List<StoredBlock> blocks) {}
 
     /// A certificate matches this node's own result. Heights only rise, and some are skipped.
     default void certified(Certificate<Commit> certificate, EpochChain epochs) {}

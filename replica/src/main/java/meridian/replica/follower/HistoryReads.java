@@ -20,6 +20,7 @@ import meridian.replica.follower.Findings.Found;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.ChainView;
+import meridian.replica.storage.StoredBlock;
 import meridian.replica.storage.Topics;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,7 @@ final class HistoryReads {
     private final Supplier<EpochChain> epochs;
     private final Loop decoding;
     private final int maxSearchBytes;
+    private final RecentFeeds feeds;
     private final SearchQueue recent;
     private final SearchQueue old;
 
@@ -78,8 +80,13 @@ final class HistoryReads {
         this.epochs = follower::epochs;
         this.decoding = platform.loop("history");
         this.maxSearchBytes = REPLIES_PER_SEARCH * follower.settings().replyBytes();
+        this.feeds = new RecentFeeds(decoding, RecentFeeds.MAX_BYTES);
         this.recent = new SearchQueue(store.loop(), SHARE_BYTES);
         this.old = new SearchQueue(store.loop(), SHARE_BYTES);
+    }
+
+    void storing(List<StoredBlock> blocks) {
+        feeds.offer(blocks);
     }
 
     void chain(Asker asker, Question.Chain question) {
@@ -135,6 +142,14 @@ final class HistoryReads {
             asker.answer(anchor, new Finding.Feed(empty));
             return;
         }
+        decoding.post(() -> feeds.page(fromHeight, state)
+                .ifPresentOrElse(
+                        page -> asker.answer(anchor, new Finding.Feed(page)),
+                        () -> searchFeed(asker, fromHeight, state, anchor)));
+    }
+
+    private void searchFeed(Asker asker, long fromHeight, BankProof state, Anchor anchor) {
+        var end = state.state().feed();
         int topic = Topics.feedOf(asker.bank());
         submit(
                 asker.queryId(),

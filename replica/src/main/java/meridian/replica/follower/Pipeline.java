@@ -336,6 +336,7 @@ final class Pipeline {
         state.forgetBelow(certified.height());
         publish(state);
         append(blocks);
+        listeners.forEach(listener -> listener.storing(blocks));
         for (StoredBlock block : blocks) {
             if (block.certificate() != null) announce(block.certificate());
         }

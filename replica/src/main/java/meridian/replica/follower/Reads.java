@@ -28,6 +28,7 @@ import meridian.replica.ledger.Ledger;
 import meridian.replica.membership.MembershipState;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
+import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// Answers gateways' questions, in every role. Each answer carries its proof and a certificate, and a node that may be
@@ -67,6 +68,12 @@ public final class Reads implements Part {
         this.isCurrent = isCurrent;
         this.toExecution = new ReadTurns(follower.loop(), MAX_OPEN_QUERIES_PER_BANK);
         this.history = new HistoryReads(platform, follower);
+        follower.listen(new FollowerListener() {
+            @Override
+            public void storing(List<StoredBlock> blocks) {
+                history.storing(blocks);
+            }
+        });
     }
 
     @Override
