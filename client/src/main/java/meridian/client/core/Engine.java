@@ -16,6 +16,7 @@ import meridian.client.core.failover.WriterForms;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.Agents;
 import meridian.client.core.read.Balances;
+import meridian.client.core.read.FeedPace;
 import meridian.client.core.read.Reads;
 import meridian.client.core.read.Receipts;
 import meridian.client.core.read.Rosters;
@@ -71,6 +72,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Floor floor;
     final Tenure tenure;
     final Reads reads;
+    final FeedPace feedPace;
     final Balances balances;
     final Receipts receipts;
     final Survey survey;
@@ -120,6 +122,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         spare = new Spare(
                 environment, certificates, nodes, floor, fitness, tenure, early, this::writerForms, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
+        feedPace = new FeedPace(loop);
         guests = new Guests(environment, tenure, fitness, reads);
         departure = new Departure(loop, tenure, fitness, spare, guests);
         balances = new Balances(loop, certificates, early, floor, queries);
@@ -151,6 +154,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     void stop() {
         tenure.end(GatewayState.STOPPED);
+        feedPace.releaseAll();
         failReads();
     }
 

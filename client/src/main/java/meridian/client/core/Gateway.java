@@ -325,7 +325,14 @@ public final class Gateway implements Receiver {
                 (floor, deadline) -> engine.reads
                         .feed(fromHeight, fromIndex, floor, hasCaller, deadline)
                         .thenCompose(page -> engine.rosters.named(page, deadline)));
-        return call(timeout, deadline -> position.read(engine.certificates, () -> reading.apply(deadline)));
+        boolean polls = !hasOwnFloor || minHeight == 0;
+        return call(
+                timeout,
+                deadline -> engine.feedPace.paced(
+                        roster().banks().size(),
+                        polls,
+                        deadline,
+                        () -> position.read(engine.certificates, () -> reading.apply(deadline))));
     }
 
     /// The same for a ledger that has had no restart ceremony.

@@ -29,7 +29,7 @@ public final class RecentFeeds {
     static final Duration MEMORY = Duration.ofSeconds(10);
 
     /// Over two seconds of all feeds at 200,000 transfers a second.
-    static final long MAX_BYTES = 64 << 20;
+    static final long MAX_BYTES = 64L << 20;
 
     private static final int BYTES_BESIDE_A_SECTION = 200;
 
