@@ -35,7 +35,7 @@ public final class RecentFeeds {
 
     private record Kept(OfBank feed, FeedHead before, FeedSection section, long splitNanos) {
         long bytes() {
-            return section.packed().size() + BYTES_BESIDE_A_SECTION;
+            return (long) section.packed().size() + BYTES_BESIDE_A_SECTION;
         }
     }
 
