@@ -34,6 +34,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.liveness.Waste;
 import meridian.replica.membership.Membership;
+import meridian.replica.membership.OwnActDesk;
 import meridian.replica.membership.VotingKeys;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
@@ -79,6 +80,7 @@ public final class Replica implements Part {
         }
         parts.addAll(List.of(
                 accountability, follower, catchup, membership, new Reads(platform, follower, catchup::isCurrent)));
+        parts.add(new OwnActDesk(platform.loop("acts"), platform.network(), membership));
         parts.add(new PostOffice(platform.loop("execution")::nanoTime, platform.network(), () -> postDutyOf(name)));
         follower.listen(new ToMembershipAndAudit());
     }

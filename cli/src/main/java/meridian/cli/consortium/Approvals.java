@@ -3,9 +3,13 @@ package meridian.cli.consortium;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.cli.Causes;
 import meridian.cli.Terminal;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
@@ -30,10 +34,26 @@ public final class Approvals {
     /// Leaves out, with a note, those that do not count, so that one bad signature cannot hold up the rest.
     public static List<Approval> valid(
             List<Approval> approvals, Signable subject, Roster roster, SigningDomain domain) {
+        return passing(approvals, approval -> approval.check(subject, roster, domain));
+    }
+
+    /// The act with no more valid approvals than it needs, since all of them might not fit in a block.
+    static Act.Governance actOf(Proposal proposal, List<Approval> offered, Roster roster, SigningDomain domain) {
+        var valid = passing(offered, approval -> {
+            boolean isOwn = proposal.change() instanceof Change.OfOwnKey own
+                    && offered.stream().allMatch(each -> each.bank().equals(own.bank()));
+            if (isOwn) approval.checkSigned(proposal, roster, domain);
+            else approval.check(proposal, roster, domain);
+        });
+        return new Act.Governance(
+                proposal, valid.stream().limit(Approval.needed(roster)).toList());
+    }
+
+    private static List<Approval> passing(List<Approval> approvals, Consumer<Approval> check) {
         var valid = new ArrayList<Approval>();
         for (Approval approval : approvals) {
             try {
-                approval.check(subject, roster, domain);
+                check.accept(approval);
                 valid.add(approval);
             } catch (MalformedException e) {
                 Terminal.note("Not counted: " + Causes.describe(e));

@@ -43,6 +43,9 @@ public final class ApproveCommand implements Subcommand {
     private void approve(Motion motion, OwnBank own) throws IOException, InterruptedException {
         Change.SwitchRules rules = motion.rules();
         if (rules != null) Review.check(rules, own.cluster());
+        if (!motion.banks().isEmpty())
+            Admissions.review(motion.banks(), KnownRoster.of(own.cluster()).roster());
+        motion.banks().forEach(admitted -> Terminal.note("  " + new Change.AdmitBank(admitted).describe()));
         motion.agents().forEach(entry -> Terminal.note("  " + entry.describe()));
         Terminal.note(own.name() + " approves, until " + motion.expires() + ": " + motion.describe());
         Motion signed =

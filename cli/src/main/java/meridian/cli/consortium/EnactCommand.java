@@ -8,7 +8,6 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
-import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
@@ -64,12 +63,11 @@ public final class EnactCommand implements Subcommand {
                 .flatMap(copy -> copy.approvals().stream())
                 .distinct()
                 .toList();
-        var approvals =
-                Approvals.valid(offered, proposal, OwnNodes.stateOf(cluster).roster(), domain);
-        try (var nodes = new OwnNodes(cluster)) {
-            nodes.enact(new Act.Governance(proposal, approvals));
-            if (proposal.change() instanceof Change.RestNode(var node, var resting) && resting)
+        OwnNodes.enact(cluster, Approvals.actOf(proposal, offered, KnownRoster.requireSeen(cluster), domain));
+        if (proposal.change() instanceof Change.RestNode(var node, var resting) && resting) {
+            try (var nodes = new OwnNodes(cluster)) {
                 nodes.awaitHandOver(node);
+            }
         }
         return 0;
     }

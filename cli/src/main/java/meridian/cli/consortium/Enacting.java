@@ -45,6 +45,11 @@ final class Enacting {
 
     /// @param mayLeaveAgents whether to switch although the register would lack the agents of the folder's directory
     void run(boolean mayLeaveAgents) throws IOException, InterruptedException {
+        if (!agents.isEmpty() && !agents.getFirst().banks().isEmpty()) {
+            if (!switches.isEmpty()) throw new CommandFailure("the files hold different proposals");
+            Admissions.enact(cluster, agents);
+            return;
+        }
         OwnNodes.Reading now = OwnNodes.readingOf(cluster);
         MembershipState state = now.state();
         Change.SwitchRules rules =

@@ -228,12 +228,14 @@ final class KeyRotation {
                 "two keys of that kind are in force, and --keep-old revokes none; see 'meridian bank revoke-key'");
     }
 
-    private List<PublicKey> inForce(Change.KeyKind kind) throws IOException {
+    private List<PublicKey> inForce(Change.KeyKind kind) throws IOException, InterruptedException {
         return own.inForce(kind, roster());
     }
 
-    private Roster roster() throws IOException {
-        return OwnNodes.stateOf(cluster).roster();
+    private Roster roster() throws IOException, InterruptedException {
+        return OwnGateways.areAllOf(cluster)
+                ? OwnGateways.rosterOf(cluster)
+                : OwnNodes.stateOf(cluster).roster();
     }
 
     private void retireAllBut(PublicKey kept, Change.KeyKind kind, boolean isLeftToTheBank)

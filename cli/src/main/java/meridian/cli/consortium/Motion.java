@@ -19,6 +19,8 @@ import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.BankDescription;
+import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.json.Claims;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Approval;
@@ -31,12 +33,17 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// Proposals that go round the banks in one file, and that a bank approves together. They are either the parts of a
-/// list of agents, which all take effect, or the rungs of a [Ladder], of which one does.
+/// list of agents or of banks, which all take effect, or the rungs of a [Ladder], of which one does.
 ///
 /// @param delay from `enact` to the switch, where there are rungs to choose from
+/// @param vouchers for each bank that it admits, that bank's own signature on its description
 /// @param signers by bank
 record Motion(
-        Hash ledger, List<Proposal> proposals, @Nullable Duration delay, SortedMap<String, Signer> signers) {
+        Hash ledger,
+        List<Proposal> proposals,
+        @Nullable Duration delay,
+        List<Signature> vouchers,
+        SortedMap<String, Signer> signers) {
     private static final String FORMAT = "meridian-motion/1";
     private static final int MAX_PROPOSALS = 1024;
 
@@ -50,6 +57,7 @@ record Motion(
         for (Proposal proposal : proposals) {
             boolean isAlike = switch (proposal.change()) {
                 case Change.RegisterAgents _ -> first.change() instanceof Change.RegisterAgents && delay == null;
+                case Change.AdmitBanks _ -> first.change() instanceof Change.AdmitBanks && delay == null;
                 case Change.SwitchRules rung ->
                     first.change() instanceof Change.SwitchRules lowest
                             && lowest.version() == rung.version()
@@ -68,7 +76,18 @@ record Motion(
         var proposals = changes.stream()
                 .map(change -> ProposalFile.propose(change, expiresMillis))
                 .toList();
-        return new Motion(ledger, proposals, delay, new TreeMap<>());
+        return new Motion(ledger, proposals, delay, List.of(), new TreeMap<>());
+    }
+
+    static Motion admitting(Hash ledger, List<SignedDescription> banks, long expiresMillis) {
+        var parts = Change.AdmitBanks.inParts(
+                banks.stream().map(SignedDescription::bank).toList());
+        return new Motion(
+                ledger,
+                of(ledger, parts, null, expiresMillis).proposals,
+                null,
+                banks.stream().map(SignedDescription::signature).toList(),
+                new TreeMap<>());
     }
 
     /// If not, it is for [ProposalFile] to read, or to refuse.
@@ -80,6 +99,13 @@ record Motion(
     static Motion read(Path file, SigningDomain domain) {
         Motion read = PublicFiles.read(file, Motion::fromJson);
         if (!read.ledger.equals(domain.ledger())) throw new CommandFailure(file + " is a proposal for another ledger");
+        List<BankDescription> banks = read.banks();
+        for (int i = 0; i < banks.size(); i++) {
+            if (i >= read.vouchers.size()
+                    || !new SignedDescription(banks.get(i), read.vouchers.get(i)).holds(domain.scheme()))
+                throw new CommandFailure(
+                        file + ": the description of " + banks.get(i).name() + " is not the one that it signed");
+        }
         return read;
     }
 
@@ -96,12 +122,26 @@ record Motion(
                 .toList();
     }
 
+    /// Those that it admits.
+    List<BankDescription> banks() {
+        return proposals.stream()
+                .flatMap(proposal ->
+                        proposal.change() instanceof Change.AdmitBanks(var banks) ? banks.stream() : Stream.empty())
+                .toList();
+    }
+
     Instant expires() {
         return Instant.ofEpochMilli(proposals.getFirst().expiresMillis());
     }
 
     String describe() {
         Change.SwitchRules rules = rules();
+        List<BankDescription> banks = banks();
+        if (!banks.isEmpty()) {
+            long governors =
+                    banks.stream().filter(bank -> bank.charter().governs()).count();
+            return "admit " + banks.size() + " banks, " + governors + " of them as governors, as the file lists them";
+        }
         if (rules == null) return "enter " + agents().size() + " agents in the register, as the file lists them";
         if (delay == null) return rules.describe();
         return "execute by version " + rules.version() + " of the rules, from a height that is chosen when this is"
@@ -110,7 +150,7 @@ record Motion(
 
     Motion approvedBy(OwnBank own, Readiness.Statement readiness) {
         var signer = new Signer(own.approveEach(proposals), readiness);
-        return new Motion(ledger, proposals, delay, new TreeMap<>(Map.of(own.name(), signer)));
+        return new Motion(ledger, proposals, delay, vouchers, new TreeMap<>(Map.of(own.name(), signer)));
     }
 
     boolean isCopyOf(Motion other) {
@@ -121,10 +161,10 @@ record Motion(
     Motion pooledWith(Motion other) {
         var all = new TreeMap<>(signers);
         all.putAll(other.signers);
-        return new Motion(ledger, proposals, delay, all);
+        return new Motion(ledger, proposals, delay, vouchers, all);
     }
 
-    /// One of the proposals, with those approvals from all copies that count.
+    /// One of the proposals, with as many approvals from all copies as it needs.
     static Act.Governance actOf(List<Motion> copies, Proposal proposal, Roster roster, SigningDomain domain) {
         int index = copies.getFirst().proposals.indexOf(proposal);
         var offered = copies.stream()
@@ -133,9 +173,9 @@ record Motion(
                         signer.getKey(), signer.getValue().signatures.get(index)))
                 .distinct()
                 .toList();
-        var valid = Approvals.valid(offered, proposal, roster, domain);
-        Approval.requireConsortium(proposal, valid, roster, domain);
-        return new Act.Governance(proposal, valid);
+        Act.Governance act = Approvals.actOf(proposal, offered, roster, domain);
+        Approval.requireConsortium(proposal, act.approvals(), roster, domain);
+        return act;
     }
 
     byte[] toJson() {
@@ -146,7 +186,14 @@ record Motion(
         var json = Json.object().put("format", FORMAT).put("ledger", ledger.toString());
         json.put("change", describe()).put("expires", expires().toString());
         if (delay != null) json.put("delay_s", delay.toSeconds());
-        if (rules() == null) agents().stream().map(AgentEntry::describe).forEach(json.putArray("agents")::add);
+        List<BankDescription> banks = banks();
+        for (int i = 0; i < Math.min(banks.size(), vouchers.size()); i++) {
+            json.withArrayProperty("banks")
+                    .addObject()
+                    .put("change", new Change.AdmitBank(banks.get(i)).describe())
+                    .put("signature", vouchers.get(i).toString());
+        }
+        if (!agents().isEmpty()) agents().stream().map(AgentEntry::describe).forEach(json.putArray("agents")::add);
         var approvals = json.putArray("approvals");
         signers.forEach((bank, signer) -> {
             ObjectNode entry = approvals.addObject().put("bank", bank);
@@ -170,6 +217,13 @@ record Motion(
                 Json.parsed(json, "ledger", Hash::fromHex),
                 Json.texts(json, "proposals", MAX_PROPOSALS, Motion::proposalIn),
                 json.has("delay_s") ? Ladder.requireDelay(Duration.ofSeconds(Json.integer(json, "delay_s"))) : null,
+                json.has("banks")
+                        ? Json.list(
+                                json,
+                                "banks",
+                                Roster.MAX_BANKS,
+                                bank -> Json.parsed(bank, "signature", Signature::fromHex))
+                        : List.of(),
                 signers);
         Claims.requireSame(json, motion.toTree());
         return motion;

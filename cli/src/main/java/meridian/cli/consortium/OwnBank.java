@@ -167,9 +167,7 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain, Path f
 
     /// Signs a change that this bank may make alone, and returns once it has taken effect.
     void enact(Change.Own change) throws IOException, InterruptedException {
-        try (var nodes = new OwnNodes(cluster)) {
-            nodes.enact(signed(change));
-        }
+        OwnNodes.enact(cluster, signed(change));
     }
 
     Act.Governance signed(Change.Own change) throws IOException {

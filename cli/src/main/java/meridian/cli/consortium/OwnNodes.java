@@ -82,10 +82,22 @@ public final class OwnNodes implements AutoCloseable {
     static RosterFile rosterOf(Cluster cluster) throws IOException {
         Optional<RosterFile> confirmed = ConfirmedRoster.ask(cluster);
         if (confirmed.isPresent()) return confirmed.get();
+        if (OwnGateways.areAllOf(cluster)) throw noneServes(cluster);
         try (var nodes = new OwnNodes(cluster)) {
             Reading reading = nodes.newest();
             return new RosterFile(
                     nodes.domain.ledger(), reading.height(), reading.state().roster(), List.of());
+        }
+    }
+
+    /// Through the folder's nodes, or its gateways if it has none.
+    static void enact(Cluster cluster, Act.Governance act) throws IOException, InterruptedException {
+        if (OwnGateways.areAllOf(cluster)) {
+            OwnGateways.enact(cluster, act);
+            return;
+        }
+        try (var nodes = new OwnNodes(cluster)) {
+            nodes.enact(act);
         }
     }
 
@@ -162,6 +174,7 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     static void requireProgress(Cluster cluster) throws IOException, InterruptedException {
+        if (OwnGateways.areAllOf(cluster) && ConfirmedRoster.ask(cluster).isPresent()) return;
         try (var nodes = new OwnNodes(cluster)) {
             if (nodes.awaitProgress()) return;
         }
@@ -285,10 +298,14 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     Reading newest() {
+        if (OwnGateways.areAllOf(cluster))
+            throw new NoneServes("that takes a node, and " + cluster.dir() + " has none; ask a governor");
         return tryNewest().orElseThrow(() -> noneServes(cluster));
     }
 
     static NoneServes noneServes(Cluster cluster) {
+        if (OwnGateways.areAllOf(cluster))
+            return new NoneServes("no gateway of " + cluster.dir() + " reaches the ledger; see 'meridian status'");
         return new NoneServes("no node of " + cluster.dir() + " is serving; 'meridian up' starts them");
     }
 

@@ -28,9 +28,12 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.genesis.SignedDescription;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Quotas;
+import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,10 +43,76 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "propose", description = "Write a proposal for the banks to approve.")
 public final class ProposeCommand extends CommandGroup {
-    @Command(description = "Admit a new bank.")
-    void admit(@Mixin Draft draft, @Parameters(paramLabel = "DESCRIPTION") Path description)
+    @Command(description = "Admit new banks. One that describes no node joins as a participant.")
+    void admit(
+            @Mixin Draft draft,
+            @Parameters(
+                            paramLabel = "DESCRIPTION",
+                            arity = "1..*",
+                            description = "A bank's NAME.bank.json, or a folder of them.")
+                    List<Path> descriptions)
             throws IOException, InterruptedException {
-        draft.write(Change.AdmitBank::new, description);
+        if (descriptions.size() == 1 && !Files.isDirectory(descriptions.getFirst())) {
+            draft.write(Change.AdmitBank::new, descriptions.getFirst());
+            return;
+        }
+        Cluster cluster = draft.dir.open();
+        List<SignedDescription> all = Admissions.read(descriptions);
+        Roster roster = KnownRoster.of(cluster).roster();
+        var banks = all.stream()
+                .filter(signed -> !Admissions.isAdmitted(signed.bank(), roster))
+                .toList();
+        if (banks.size() < all.size())
+            Terminal.note((all.size() - banks.size()) + " of these banks have been admitted already, and are left out");
+        if (banks.isEmpty()) return;
+        Admissions.review(banks.stream().map(SignedDescription::bank).toList(), roster);
+        draft.write(List.of(Motion.admitting(cluster.genesis().hash(), banks, draft.expiresMillis())));
+    }
+
+    @Command(
+            name = "class",
+            description = "Give a participant a vote, or take it from a governor that has no node left.")
+    void setClass(
+            @Mixin Draft draft,
+            @Parameters(paramLabel = "BANK") String bank,
+            @Parameters(paramLabel = "governor|participant") String name)
+            throws IOException, InterruptedException {
+        if (!name.equals("governor") && !name.equals("participant"))
+            throw new CommandFailure("a bank is a governor or a participant");
+        draft.write(new Change.SetClass(bank, name.equals("governor")));
+    }
+
+    @Command(description = "Change one bank's quotas, and nobody else's. 'meridian roster banks' lists them.")
+    void quotas(
+            @Mixin Draft draft,
+            @Option(
+                            names = "--accounts",
+                            paramLabel = "N",
+                            description = "That it may ever open, counting those that it has opened.")
+                    @Nullable
+                    Long accounts,
+            @Option(names = "--holds", paramLabel = "N", description = "That it may have open at once.") @Nullable
+                    Long holds,
+            @Option(
+                            names = "--bytes-per-day",
+                            paramLabel = "N",
+                            description = "Of its batches. With 0 it follows bank_bytes_per_day.")
+                    @Nullable
+                    Long bytes,
+            @Parameters(paramLabel = "BANK") String name)
+            throws IOException, InterruptedException {
+        if (accounts == null && holds == null && bytes == null)
+            throw new CommandFailure("give --accounts, --holds or --bytes-per-day");
+        Roster roster = KnownRoster.requireSeen(draft.dir.open());
+        Bank bank = roster.requireBank(name);
+        Quotas present = roster.quotasOf(bank.index());
+        var quotas = new Quotas(
+                requireNonNullElse(accounts, present.accounts()),
+                requireNonNullElse(holds, present.holds()),
+                requireNonNullElse(bytes, present.bytesPerDay()));
+        if (quotas.accounts() > present.accounts() || quotas.holds() > present.holds())
+            roster.with(bank.with(bank.charter().with(quotas))).requireQuotasToFit();
+        draft.write(new Change.SetQuotas(name, quotas));
     }
 
     @Command(description = "Readmit a convicted bank, or one that lost its keys, with all keys and nodes new.")

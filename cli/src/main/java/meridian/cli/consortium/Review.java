@@ -19,6 +19,8 @@ final class Review {
     static void check(Change change, Cluster cluster) throws IOException {
         if (change instanceof Change.OfDescription described)
             requireOwnNames(described.bank(), OwnNodes.bestKnownRoster(cluster));
+        if (change instanceof Change.AdmitBank)
+            Roster.requireRoomFor(OwnNodes.bestKnownRoster(cluster).banks().size() + 1);
         if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
         if (change instanceof Change.SwitchRules rules && rules.version() > Genesis.LATEST_RULES) {
             Terminal.note("This build does not know version " + rules.version() + " of the rules. Its nodes stop at the"
@@ -39,6 +41,7 @@ final class Review {
 
     static boolean needsMotion(Change change) {
         return change instanceof Change.RegisterAgents
+                || change instanceof Change.AdmitBanks
                 || (change instanceof Change.SwitchRules rules && NewForms.holdUnder(rules.version()));
     }
 

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @AutoService(Subcommand.class)
 @Command(name = "roster", description = "List the ledger's banks, nodes, agents or parameters as they are now, as CSV.")
 public final class RosterCommand extends CommandGroup {
-    @Command(description = "Each bank's standing and public keys.")
+    @Command(description = "Each bank's standing, public keys, class and quotas.")
     void banks(@Mixin ClusterOption dir) throws IOException {
         Roster roster = KnownRoster.requireSeen(dir.open());
         var csv = new CsvOutput(
@@ -42,7 +42,11 @@ public final class RosterCommand extends CommandGroup {
                 "payment_keys",
                 "gateway_keys",
                 "governance_key",
-                "treasury_key");
+                "treasury_key",
+                "class",
+                "new_accounts",
+                "open_holds",
+                "bytes_per_day");
         for (Bank bank : roster.banks()) {
             csv.row(
                     bank.name(),
@@ -52,7 +56,11 @@ public final class RosterCommand extends CommandGroup {
                     spaced(bank.paymentKeys()),
                     spaced(bank.gatewayKeys()),
                     bank.governanceKey(),
-                    bank.treasuryKey());
+                    bank.treasuryKey(),
+                    bank.governs() ? "governor" : "participant",
+                    roster.quotasOf(bank.index()).accounts(),
+                    roster.quotasOf(bank.index()).holds(),
+                    roster.bytesPerDayOf(bank.index()));
         }
     }
 
@@ -91,12 +99,14 @@ public final class RosterCommand extends CommandGroup {
         }
     }
 
-    @Command(description = "The parameters, and the version of the rules.")
+    @Command(description = "The parameters, and where the folder has a node, the version of the rules.")
     void parameters(@Mixin ClusterOption dir) throws IOException {
-        MembershipState state = OwnNodes.stateOf(dir.open());
+        MembershipState state = OwnGateways.areAllOf(dir.open()) ? null : OwnNodes.stateOf(dir.open());
+        Roster roster = state == null ? KnownRoster.requireSeen(dir.open()) : state.roster();
         var csv = new CsvOutput(Terminal.out(), "parameter", "value");
         for (Parameter parameter : Parameter.values())
-            csv.row(parameter, state.roster().parameters().get(parameter));
+            csv.row(parameter, roster.parameters().get(parameter));
+        if (state == null) return;
         csv.row("rules_version", state.rules().version());
         csv.row("rules_from_height", state.rules().fromHeight());
     }

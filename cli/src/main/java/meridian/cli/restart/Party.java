@@ -16,6 +16,7 @@ import meridian.node.KnownBanksFile;
 import meridian.node.NodeSettings;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.KnownBanks;
 import meridian.replica.restart.Plan;
@@ -41,6 +42,20 @@ final class Party {
 
     List<OwnBank> banks() throws IOException {
         return names.isEmpty() ? allBanks() : banksNamed(names);
+    }
+
+    /// Without the participants, which sign nothing in a ceremony but a report.
+    List<OwnBank> votersOn(Plan plan) throws IOException {
+        var voters = banks().stream()
+                .filter(bank -> {
+                    Bank listed = plan.banks().roster().bankNamed(bank.name());
+                    return listed == null || listed.governs();
+                })
+                .toList();
+        if (voters.isEmpty())
+            throw new CommandFailure(
+                    "a participant has no vote; run 'meridian restart finish' once the governors have signed, or 'meridian restart cancel'");
+        return voters;
     }
 
     /// Their gateways are held and freed together, whichever of them are named.

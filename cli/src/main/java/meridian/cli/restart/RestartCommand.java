@@ -57,11 +57,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restart",
         description = "Bring the ledger back after more than f members are lost for good. Takes over two thirds of the"
-                + " banks that are not suspended.")
+                + " governors that are not suspended.")
 public final class RestartCommand extends CommandGroup {
     @Command(
             description =
-                    "Step 1, every bank: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
+                    "Step 1, every governor and any participant that wishes: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
     void report(
             @Mixin Party party,
             @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
@@ -168,7 +168,7 @@ public final class RestartCommand extends CommandGroup {
 
     @Command(
             description =
-                    "Step 3, every bank, in three rounds: replay the plan on your own node, and add your signatures to its file. Your nodes then stay out until a restart is finished.")
+                    "Step 3, every governor, in three rounds: replay the plan on your own node, and add your signatures to its file. Your nodes then stay out until a restart is finished.")
     void sign(
             @Mixin Party party,
             @Mixin Losses losses,
@@ -190,7 +190,7 @@ public final class RestartCommand extends CommandGroup {
                 party.founding(),
                 new Rounds.Waivers(losses.accepted, membersGone),
                 party.keysSince(copies.getFirst().plan()));
-        List<OwnBank> banks = party.banks();
+        List<OwnBank> banks = party.votersOn(rounds.plan());
         try (var _ = party.lockPromises()) {
             Withdrawal.requireHeld(party.dir.open());
             banks.forEach(rounds::requireOpenTo);
@@ -212,7 +212,7 @@ public final class RestartCommand extends CommandGroup {
 
     @Command(
             description =
-                    "Step 4, every bank: check the signatures, give the restart to your node, and start everything.")
+                    "Step 4, every bank that reported: check the signatures, give the restart to your node, and start everything.")
     void finish(
             @Mixin Party party,
             @Parameters(
@@ -279,7 +279,7 @@ public final class RestartCommand extends CommandGroup {
         Ballot ballot = refused.plan().ballot(refused.votes().number(), party.founding());
         DurableFiles.createFolder(out);
         try (var _ = party.lockPromises()) {
-            for (OwnBank bank : party.banks()) {
+            for (OwnBank bank : party.votersOn(refused.plan())) {
                 boolean isRevoked = new EarlierSignatures(party).isRevoked(bank, refused.plan());
                 CallOff callOff = new Promises(bank).refuse(refused.plan(), ballot, isRevoked);
                 PublicFiles.publish(
@@ -321,7 +321,8 @@ public final class RestartCommand extends CommandGroup {
                 for (Entry node : cluster.nodes()) new WayBack(cluster, node).undo(stopped);
             }
             try (var nodes = new OwnNodes(cluster)) {
-                if (!nodes.awaitProgress()) {
+                // With no node it cannot look first, and is then no worse off than a participant that never reported.
+                if (!cluster.nodes().isEmpty() && !nodes.awaitProgress()) {
                     throw new CommandFailure((hadSigned ? "the plan is called off, but " : "")
                             + "no node here sees the ledger advance, so the gateways stay stopped: sign another plan,"
                             + " or cancel again once 'meridian status' shows it running");

@@ -80,6 +80,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Rosters rosters;
     final Agents agents;
     final Departure departure;
+    final OwnActs acts;
 
     private final Environment environment;
     private final Loop loop;
@@ -130,6 +131,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         agents = new Agents(environment, queries, this::agentsChanged);
         rosters = new Rosters(
                 environment, certificates, floor, fitness, queries, reads, tenure, agents, this::rosterChanged);
+        acts = new OwnActs(environment, certificates);
         switchover = new Switchover(certificates, tenure, rosters, agents);
         status = measure();
         forks = new Forks(environment, certificates.epochs(), this::halt);
@@ -192,7 +194,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
             case ClientMessage.Relay relay -> read(from, relay);
             case ClientMessage.Lacking answer -> tenure.outbox().resendLacking(from, answer);
             case ClientMessage.Relayed receipt -> spare.receipt(from, receipt);
+            case ClientMessage.ActJudged verdict -> acts.judged(from, verdict);
             case ClientMessage.Submit _,
+                    ClientMessage.OwnAct _,
                     ClientMessage.Inquiry _,
                     ClientMessage.Subscribe _,
                     ClientMessage.Query _,

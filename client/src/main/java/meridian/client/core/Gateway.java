@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import meridian.client.ActRefusedException;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
@@ -30,6 +31,7 @@ import meridian.client.core.write.Submission;
 import meridian.client.core.write.Write;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
@@ -45,6 +47,7 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.stage.StageTotals;
+import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's way into the ledger: it submits exactly once, believes only certificates, and never reads backwards.
@@ -165,6 +168,24 @@ public final class Gateway implements Receiver {
     /// blocks ahead, so it is followed for up to a second. The last one proven is returned in any case.
     public CompletableFuture<Roster> refreshRoster(Predicate<Roster> expected, Duration timeout) {
         return call(timeout, deadline -> engine.rosters.await(expected, deadline));
+    }
+
+    /// Has the ledger enact what the bank has signed alone, such as a change of its keys, and gives the proposal's
+    /// hash. That needs no node of its own, but version 3 of the rules. It may be repeated, and fails with an
+    /// `ActRefusedException` if the members refuse it.
+    ///
+    /// @throws meridian.protocol.wire.MalformedException if these bytes are no such act
+    public CompletableFuture<Hash> enact(Bytes act, Duration timeout) {
+        var message = new ClientMessage.OwnAct(act);
+        Hash proposal = message.proposalOf(environment.bankName()).hash();
+        return call(
+                timeout,
+                deadline -> engine.reads.whileLive(() -> engine.rosters
+                        .confirm(deadline)
+                        .thenCompose(_ -> hasNewForms()
+                                ? engine.acts.offer(message, proposal, deadline)
+                                : CompletableFuture.failedFuture(new ActRefusedException(
+                                        "a gateway offers acts only from version 3 of the rules")))));
     }
 
     /// Usually under a twentieth of a second old. After two seconds its problem is `stalled`.

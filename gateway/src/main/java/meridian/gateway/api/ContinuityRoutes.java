@@ -10,11 +10,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import meridian.client.ActRefusedException;
 import meridian.client.GatewayStatus;
 import meridian.client.core.Gateway;
+import meridian.gateway.access.Scope;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
 import meridian.transport.process.KeyFile;
@@ -37,6 +42,7 @@ final class ContinuityRoutes {
         api.add("POST", "/v1/takeover", Set.of("timeout_ms"), ContinuityRoutes::takeOver);
 
         api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), ContinuityRoutes::reload);
+        api.add("POST", "/v1/acts", List.of(Scope.OPERATE), Set.of("timeout_ms"), ContinuityRoutes::enact);
         api.add("POST", "/v1/snapshot", Set.of(), ContinuityRoutes::snapshot);
     }
 
@@ -44,6 +50,23 @@ final class ContinuityRoutes {
     /// the bank.
     private static CompletionStage<Response> takeOver(Call call) {
         return status(call, reloadKeys(call).thenCompose(_ -> call.gateway().takeOver(call.writeTimeout())));
+    }
+
+    private static CompletionStage<Response> enact(Call call) {
+        CompletableFuture<Hash> enacted;
+        try {
+            enacted = call.gateway().enact(new Bytes(call.request().body()), call.writeTimeout());
+        } catch (MalformedException e) {
+            throw refused(e);
+        }
+        return call.answer(
+                enacted.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure.getCause() instanceof ActRefusedException e ? refused(e) : failure)),
+                _ -> Response.json(200, Json.object().put("status", "enacted")));
+    }
+
+    private static HttpError refused(RuntimeException cause) {
+        return new HttpError(422, "act_refused", String.valueOf(cause.getMessage()));
     }
 
     /// The files are those that the settings named at the start, so the caller is told what was in them.

@@ -1,6 +1,9 @@
 package meridian.protocol.message;
 
 import java.util.List;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
@@ -15,6 +18,7 @@ import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -38,7 +42,51 @@ public sealed interface ClientMessage extends Message {
             .with(13, Present.class, in -> new Present(Certificate.readOutcome(in)))
             .with(14, Inquiry.class, in -> new Inquiry(in.u64(), ChainHead.read(in), in.u64()))
             .with(15, Lacking.class, in -> new Lacking(in.u64(), in.u64(), in.u64()))
-            .with(16, AnyRestart.class, in -> new AnyRestart(in.u64()));
+            .with(16, AnyRestart.class, in -> new AnyRestart(in.u64()))
+            .with(20, OwnAct.class, in -> new OwnAct(new Bytes(in.bytes(OwnAct.MAX_BYTES))))
+            .with(21, ActJudged.class, in -> new ActJudged(Hash.read(in), in.bool(), in.text(ActJudged.MAX_BYTES)));
+
+    /// An act that the gateway's bank may make alone, for a member to offer. It is repeated until it is settled.
+    record OwnAct(Bytes act) implements ClientMessage {
+        public static final int MAX_BYTES = 1024;
+
+        /// The proposal in it. Refuses any act but one that this bank makes alone.
+        public Proposal proposalOf(String bank) {
+            if (act.size() <= MAX_BYTES
+                    && Act.fromBytes(act) instanceof Act.Governance(var proposal, var approvals)
+                    && proposal.change() instanceof Change.Own
+                    && approvals.size() == 1
+                    && approvals.getFirst().bank().equals(bank)) return proposal;
+            throw new MalformedException("a gateway offers only the acts that " + bank + " makes alone");
+        }
+
+        @Override
+        public Lane lane() {
+            return Lane.QUERIES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.bytes(act.array());
+        }
+    }
+
+    /// A member's answer to an [OwnAct].
+    ///
+    /// @param refusal empty if the act has taken effect or has been offered
+    record ActJudged(Hash proposal, boolean hasTakenEffect, String refusal) implements ClientMessage {
+        public static final int MAX_BYTES = 1024;
+
+        @Override
+        public Lane lane() {
+            return Lane.QUERIES;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(proposal).bool(hasTakenEffect).text(refusal);
+        }
+    }
 
     /// A gateway's batch, sent to every member.
     record Submit(Batch batch) implements ClientMessage {

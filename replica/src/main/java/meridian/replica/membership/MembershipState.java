@@ -5,6 +5,7 @@ import java.util.Optional;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Moment;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.CutOver;
@@ -199,6 +200,11 @@ public final class MembershipState implements Writable {
     /// Whether the bank has ended so many epochs that it gets no seat, and no new key for the one that it has.
     public boolean hasUsedUpItsEpochs(Bank bank, Moment now) {
         return epochAllowance(now).isUsedUp(bank);
+    }
+
+    /// Whether this proposal has taken effect, as far as that is remembered: until it expires.
+    boolean hasExecuted(Proposal proposal) {
+        return records.executed().has(proposal.hash().toString());
     }
 
     public Roster roster() {
