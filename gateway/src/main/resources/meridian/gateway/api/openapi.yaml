@@ -478,6 +478,21 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Status" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/acts:
+    post:
+      operationId: enactOwnAct
+      summary: Have the ledger enact what the bank has signed alone, such as a change of its keys
+      description: It needs no node of the bank's own, and may be repeated. An act that the members refuse gets 422 `act_refused`.
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content: { application/octet-stream: { schema: { type: string, format: binary } } }
+      responses:
+        "200":
+          description: It has taken effect.
+          content: { application/json: { schema: { type: object, properties: { status: { type: string } } } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/snapshot:
     post:
       operationId: takeSnapshot

@@ -16,9 +16,11 @@ import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
+import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
@@ -38,6 +40,9 @@ final class Founding {
     static final long BUSY_BALANCE = 1_000;
     /// The accounts after the busy ones are empty, and are handed to stories.
     static final int STORY_ACCOUNTS = 14;
+
+    /// Where there are more banks than may govern. The rest are participants.
+    private static final int USUAL_GOVERNORS = 30;
 
     final SignatureScheme scheme = new FakeSignatures();
     final Keyring keyring = new Keyring(scheme);
@@ -66,6 +71,9 @@ final class Founding {
         for (int i = 0; i < watchers; i++) plans.get(i % plans.size()).add(plan(Role.WATCHER, i, dice));
         for (List<NodePlan> nodes : plans) foundBank(nodes, dice);
         balances = openAccounts(payingBanks);
+        for (int i = Math.max(USUAL_GOVERNORS, cores + standbys);
+                plans.size() > Roster.MAX_GOVERNORS && i < plans.size();
+                i++) secrets.set(i, secrets.get(i).asking(Charter.asked(false, null), scheme));
         var descriptions = secrets.stream().map(BankSecrets::description).toList();
         var founders = Genesis.found("EUR", 2, balances.state(), parameters, descriptions, scheme)
                 .founders();
