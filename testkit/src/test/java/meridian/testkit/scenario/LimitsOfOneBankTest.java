@@ -24,7 +24,12 @@ class LimitsOfOneBankTest {
         wipeWithReadsOf(500).run();
     }
 
-    /// A page of the chain that takes over five seconds to read is dropped, and asked for again.
+    @Test
+    void itDoesSoWhenAPageOfTheChainTakesOverFiveSecondsToRead() {
+        wipeWithReadsOf(2000).run();
+    }
+
+    /// Its patience doubles from five seconds, and it drops each page that takes longer.
     @Test
     @KnownBug("waited 120000 ms")
     void itDoesSoHoweverSlowlyTheNodesRead() {

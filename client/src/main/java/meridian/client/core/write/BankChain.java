@@ -32,6 +32,9 @@ public final class BankChain {
 
     private static final long INDEX_STALLED_NANOS = 3_000_000_000L;
 
+    /// Half of those that it asks for while it waits for a page.
+    private static final int HEADS_OF_A_LIVE_LEDGER = 5;
+
     interface Listener {
         /// Whether callers wait until this chain is current.
         boolean isOpening();
@@ -64,6 +67,7 @@ public final class BankChain {
     private long indexedNanos;
     private long indexedHeight;
     private boolean headSeen;
+    private long headsSeen;
     private long shownHeight;
     private ChainHead shownHead = ChainHead.EMPTY;
     private int unindexedOperations;
@@ -232,6 +236,7 @@ public final class BankChain {
         }
         if (sequence == length()) vouchedAt(anchor.commit().height());
         headSeen = true;
+        headsSeen++;
         shownHeight = Math.max(shownHeight, anchor.commit().height());
         knownLength = Math.max(knownLength, sequence);
         if (sequence > shownHead.sequence()) shownHead = state.head();
@@ -274,8 +279,12 @@ public final class BankChain {
     private void pull(CompletableFuture<Page> coming) {
         pulling = true;
         int restartsBefore = restarts;
+        long headsBefore = headsSeen;
+        long askedNanos = loop.nanoTime();
         var _ = coming.whenComplete((page, _) -> loop.post(() -> {
             pulling = false;
+            if (page == null && length() < knownLength && headsSeen - headsBefore >= HEADS_OF_A_LIVE_LEDGER)
+                pages.waitedInVain(loop.nanoTime() - askedNanos);
             if (page != null && restarts == restartsBefore) take(page);
             else nextPullNanos = loop.nanoTime() + failures.failed();
         }));

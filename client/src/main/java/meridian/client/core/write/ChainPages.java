@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ChainPages {
     static final long TIMEOUT_NANOS = 5_000_000_000L;
 
+    private static final long LONGEST_TIMEOUT_NANOS = 64 * TIMEOUT_NANOS;
     private static final int MOST_AHEAD = 4;
 
     /// Consecutive applied batches, the last of which the certificate vouches for.
@@ -38,6 +39,7 @@ final class ChainPages {
     private final Environment environment;
     private final Queries queries;
     private final Deque<Guess> ahead = new ArrayDeque<>();
+    private long patienceNanos = TIMEOUT_NANOS;
 
     ChainPages(Environment environment, Queries queries) {
         this.environment = environment;
@@ -53,22 +55,28 @@ final class ChainPages {
     /// A page that was asked for ahead and should reach back to the marker, or else the one just after it.
     CompletableFuture<Page> next(Marker marker, Nodes.Route route) {
         boolean isGuessed = !ahead.isEmpty() && ahead.getFirst().fromHeight <= marker.height() + 1;
-        return isGuessed ? ahead.removeFirst().page : after(marker, route, TIMEOUT_NANOS);
+        return isGuessed ? ahead.removeFirst().page : after(marker, route, patienceNanos);
     }
 
     /// A page has moved the chain on to this marker, and at least `missingBatches` are still to come.
     void readAhead(Page taken, Marker marker, long missingBatches, Nodes.Route route) {
         long wanted = Math.min(MOST_AHEAD, missingBatches / taken.links.size() - 1);
-        if (missingBatches == 0) ahead.clear();
+        if (missingBatches == 0) forget();
         long strideHeights = Math.max(1, taken.heights() * 7 / 8);
         while (ahead.size() < wanted) {
             long from = Math.max(marker.height() + 1, ahead.isEmpty() ? 0 : ahead.getLast().fromHeight + strideHeights);
             var question = new Question.Chain(marker.head().sequence(), from);
-            ahead.add(new Guess(from, ask(question, route, TIMEOUT_NANOS, Long.MAX_VALUE)));
+            ahead.add(new Guess(from, ask(question, route, patienceNanos, Long.MAX_VALUE)));
         }
     }
 
+    /// No page came in this time from nodes that answer otherwise, so they may need longer to read one.
+    void waitedInVain(long nanos) {
+        patienceNanos = Math.clamp(2 * nanos, patienceNanos, LONGEST_TIMEOUT_NANOS);
+    }
+
     void forget() {
+        patienceNanos = TIMEOUT_NANOS;
         ahead.clear();
     }
 
