@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.client.ClientSettings;
@@ -36,7 +38,6 @@ import meridian.gateway.api.Rehearsal;
 import meridian.gateway.api.Tenant;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.DirectoryFile;
-import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
@@ -71,7 +72,8 @@ public final class GatewayProcess implements AutoCloseable {
     private static final Duration IDLE_POLL = Duration.ofMillis(500);
 
     private final Resources resources = new Resources();
-    private final Map<String, Tenant> tenants = new LinkedHashMap<>();
+    private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
+    private List<String> names = List.of();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     private Optional<Rehearsal> rehearsal = Optional.empty();
@@ -107,9 +109,10 @@ public final class GatewayProcess implements AutoCloseable {
         Map<Grant, Token> tokens = readTokens(settings);
         var saltKeys = new HashMap<HostedBank, SaltKeys>();
         var backups = new BackupSettings(resources.add(backupStoreOf(settings, data)), settings.backupInterval());
+        Function<HostedBank, GatewayConfig> configuring =
+                bank -> configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick()), backups);
         for (HostedBank bank : settings.banks()) {
-            configs.put(
-                    bank, configure(genesis, known, bank, data, tuning.withBatchTick(settings.batchTick()), backups));
+            configs.put(bank, configuring.apply(bank));
             saltKeys.put(bank, SaltFile.open(bank.bank(), bank.paymentKey()));
         }
         DirectoryFile directory = orRefuse(
@@ -123,30 +126,48 @@ public final class GatewayProcess implements AutoCloseable {
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
+        var revival = resources.add(new Revival(configs.size()));
+        var _ = revival.allStopped().thenAccept(failure::complete);
         leaving = () -> leave(api, http, host);
 
-        var opening = new ArrayList<Future<Map<Token, Caller>>>();
-        try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
-            configs.forEach((bank, config) -> opening.add(openers.submit(() -> {
+        class Opener {
+            Map<Token, Caller> open(HostedBank bank, GatewayConfig config) {
                 HostedGateway hosted = host.open(config);
-                Tenant tenant =
-                        admit(bank, hosted, directory, settings.iso(), requireNonNull(saltKeys.get(bank)), metrics);
+                if (tenants.containsKey(bank.bank())) metrics.forget("bank", bank.bank());
+                var tenant = new Tenant(
+                        bank.bank(),
+                        hosted,
+                        bank.paymentKey(),
+                        bank.gatewayKey(),
+                        directory,
+                        settings.iso(),
+                        requireNonNull(saltKeys.get(bank)),
+                        metrics);
                 var own = new LinkedHashMap<Token, Caller>();
                 for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
+                tenants.put(tenant.name(), tenant);
                 api.serve(own);
+                var _ = hosted.failure()
+                        .thenAccept(cause -> revival.stopped(bank.bank(), cause, () -> {
+                            hosted.close();
+                            // Its keys may have been changed since.
+                            open(bank, configuring.apply(bank));
+                        }));
                 return own;
-            })));
+            }
+        }
+        var opening = new ArrayList<Future<Map<Token, Caller>>>();
+        try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
+            configs.forEach((bank, config) -> opening.add(openers.submit(() -> new Opener().open(bank, config))));
         }
         var byToken = new LinkedHashMap<Token, Caller>();
         opening.forEach(callers -> byToken.putAll(opened(callers)));
-        byToken.values().forEach(caller -> tenants.put(caller.tenant().name(), caller.tenant()));
+        names = settings.banks().stream().map(HostedBank::bank).toList();
         rehearsal = byToken.values().stream()
                 .filter(caller -> caller.grant().scopes().contains(Scope.PAY))
                 .findFirst()
                 .map(payer -> new Rehearsal(threads, payer));
-        LOG.log(
-                Level.INFO,
-                "serving " + tenants.keySet() + " on " + settings.http().listen());
+        LOG.log(Level.INFO, "serving " + names + " on " + settings.http().listen());
     }
 
     private static ObjectStore backupStoreOf(GatewaySettings settings, Path data) {
@@ -183,17 +204,6 @@ public final class GatewayProcess implements AutoCloseable {
         } catch (Invalid refusal) {
             throw new StartupException(refusal.reason(), refusal.explanation());
         }
-    }
-
-    private Tenant admit(
-            HostedBank bank,
-            HostedGateway hosted,
-            DirectoryFile directory,
-            IsoSettings iso,
-            SaltKeys saltKeys,
-            Metrics metrics) {
-        var _ = hosted.failure().thenAccept(failure::complete);
-        return new Tenant(bank.bank(), hosted, bank.paymentKey(), bank.gatewayKey(), directory, iso, saltKeys, metrics);
     }
 
     private static GatewayConfig configure(
@@ -241,7 +251,7 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     public List<String> banks() {
-        return List.copyOf(tenants.keySet());
+        return names;
     }
 
     /// The SDK object that the HTTP API uses for this bank.
@@ -251,7 +261,7 @@ public final class GatewayProcess implements AutoCloseable {
         return tenant.gateway();
     }
 
-    /// Completes with the cause when a bank's gateway has stopped by itself.
+    /// Completes with the cause when every bank's gateway has stopped by itself. Until then each is opened again.
     public CompletableFuture<Throwable> failure() {
         return failure.copy();
     }

@@ -1,9 +1,12 @@
 package meridian.client.host;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
 
@@ -11,37 +14,52 @@ import meridian.protocol.crypto.Ed25519;
 /// gateway on it.
 public final class GatewayHost implements AutoCloseable {
     private static final int SIGNING_THREADS = 3;
+    private static final int CLOSED_AT_ONCE = 16;
 
     private final RocksResources resources = new RocksResources();
     private final Groups groups = new Groups();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
     private final ExecutorService signers = Executors.newFixedThreadPool(
             SIGNING_THREADS, Thread.ofPlatform().name("signer-", 1).daemon().factory());
-    private final List<HostedGateway> gateways = new ArrayList<>();
+    private final List<HostedGateway> gateways = new CopyOnWriteArrayList<>();
+
+    /// Closing RocksDB's options under an index that is being opened would crash the process.
+    private final ReadWriteLock opening = new ReentrantReadWriteLock();
 
     /// Starts a gateway. It takes calls at once, and they wait for its opening. If its data folder has no index, this
     /// first restores the bank's newest backup.
     ///
     /// @throws meridian.transport.process.StartupException if its data folder is in use, unusable or someone else's
     public HostedGateway open(GatewayConfig config) {
-        var gateway = new HostedGateway(config, resources, groups, signatures, signers);
-        synchronized (gateways) {
+        opening.readLock().lock();
+        try {
+            if (signers.isShutdown()) throw new IllegalStateException("the host is closed");
+            var gateway = new HostedGateway(config, resources, groups, signatures, signers);
+            gateways.removeIf(HostedGateway::hasClosed);
             gateways.add(gateway);
+            return gateway;
+        } finally {
+            opening.readLock().unlock();
         }
-        return gateway;
     }
 
     /// Closes every gateway that is still open.
     @Override
     public void close() {
-        synchronized (gateways) {
+        opening.writeLock().lock();
+        try (var closers = Executors.newFixedThreadPool(CLOSED_AT_ONCE)) {
             for (HostedGateway gateway : gateways) {
                 var _ = gateway.handOver();
             }
-            gateways.forEach(HostedGateway::close);
+            CompletableFuture.allOf(gateways.stream()
+                            .map(gateway -> CompletableFuture.runAsync(gateway::close, closers))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
+            signers.close();
+            groups.close();
+            resources.close();
+        } finally {
+            opening.writeLock().unlock();
         }
-        signers.close();
-        groups.close();
-        resources.close();
     }
 }

@@ -62,6 +62,7 @@ public final class HostedGateway implements AutoCloseable {
     private volatile TlsNetwork network;
     private PublicKey gatewayKey;
     private boolean closed;
+    private volatile boolean hasClosed;
     private @Nullable CompletableFuture<?> leaving;
 
     HostedGateway(
@@ -76,7 +77,8 @@ public final class HostedGateway implements AutoCloseable {
         loop = place.loop();
         given = config.roster();
         Roster kept = store.roster(genesis);
-        known = kept.equals(genesis.roster()) ? given : kept;
+        // The given one is the same object for all banks of a process.
+        known = kept.equals(genesis.roster()) || listsTheSame(kept, given) ? given : kept;
         Roster roster = known;
         connect = (key, current) -> TlsNetwork.forGateway(place.lanes(), genesis.hash(), bank, key, current);
         gatewayKey = config.gatewayKey().key();
@@ -200,6 +202,11 @@ public final class HostedGateway implements AutoCloseable {
         days.close();
         backups.close();
         store.close();
+        hasClosed = true;
+    }
+
+    boolean hasClosed() {
+        return hasClosed;
     }
 
     /// Nothing says which of the two is newer, and the given one may be false, so each is tried until one works.
@@ -209,6 +216,11 @@ public final class HostedGateway implements AutoCloseable {
             if (confirmed != null) network.update(confirmed);
             else loop.after(Duration.ofMillis(50), () -> dialInTurn(!isTurnOfGiven));
         });
+    }
+
+    /// A kept roster only says whom to dial, so who has a seat does not matter.
+    private static boolean listsTheSame(Roster one, Roster other) {
+        return one.nodes().equals(other.nodes()) && one.banks().equals(other.banks());
     }
 
     private void crashed(Throwable cause) {
@@ -236,6 +248,7 @@ public final class HostedGateway implements AutoCloseable {
 
     private final class Events implements GatewayListener {
         private boolean hasRole;
+        private boolean hasKept;
 
         Events(boolean isSpare) {
             hasRole = isSpare;
@@ -258,10 +271,12 @@ public final class HostedGateway implements AutoCloseable {
                         + given.nameOfBank(bank) + "; take " + RosterFile.NAME + " from another bank"));
                 return;
             }
+            boolean isKept = hasKept && listsTheSame(roster, known);
+            hasKept = true;
             known = roster;
             network.update(roster);
             if (hasRole) opened.complete(null);
-            store.keepRoster(roster);
+            if (!isKept) store.keepRoster(roster);
         }
 
         @Override

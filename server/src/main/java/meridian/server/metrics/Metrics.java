@@ -2,6 +2,7 @@ package meridian.server.metrics;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -16,7 +17,8 @@ import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -43,7 +45,7 @@ public final class Metrics {
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
     /// Micrometer holds the source of a counter weakly.
-    private final List<DoubleSupplier> sources = new CopyOnWriteArrayList<>();
+    private final Map<Meter.Id, DoubleSupplier> sources = new ConcurrentHashMap<>();
 
     /// Starts with the JVM's own metrics, and those of the device that holds `data`.
     public Metrics(Path data) {
@@ -73,11 +75,20 @@ public final class Metrics {
     }
 
     public void counter(String name, String help, Tags tags, DoubleSupplier total) {
-        sources.add(total);
-        FunctionCounter.builder("meridian." + name, total, DoubleSupplier::getAsDouble)
+        var counter = FunctionCounter.builder("meridian." + name, total, DoubleSupplier::getAsDouble)
                 .description(help)
                 .tags(tags)
                 .register(registry);
+        sources.putIfAbsent(counter.getId(), total);
+    }
+
+    /// Drops every series with this value for a tag, so that another source can take its place.
+    public void forget(String tag, String value) {
+        for (Meter meter : registry.getMeters()) {
+            if (!value.equals(meter.getId().getTag(tag))) continue;
+            registry.remove(meter);
+            sources.remove(meter.getId());
+        }
     }
 
     public Timer latency(String name, String help, Tags tags) {
