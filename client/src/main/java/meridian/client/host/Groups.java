@@ -38,6 +38,7 @@ final class Groups implements AutoCloseable {
         Group group = groups.stream().filter(Group::hasRoom).findFirst().orElseGet(this::addGroup);
         NetworkThreads lanes = hasOwnConnections ? threads.withUrgentLanesOn(group.thread) : group.lanes;
         group.loops.add(group.thread.newLoop(name, onFailure));
+        group.loops.getLast().keepInStepWith(group.loops.getFirst());
         return new Place(group.loops.getLast(), lanes);
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -144,9 +145,16 @@ final class BackupWriter {
                 pieces.stream().filter(piece -> !checked.contains(piece.hash())).toList();
         long leftBytes = due.stream().mapToLong(Piece::size).sum();
         pendingBytes = leftBytes;
+        // A merge may need the index's size again, and a gateway stops when its disk is full.
+        long neededBytes = shelf.sharesDiskWith(data) ? manifest.sizeBytes() + SPARE_DISK_BYTES : 0;
+        FileStore disk = Files.getFileStore(data);
         for (Piece piece : due) {
             claim.renewIfDue();
-            if (!listed.contains(piece.hash()) || !isStored(piece)) put(piece, copy, manifest.sizeBytes());
+            if (!listed.contains(piece.hash()) || !isStored(piece)) {
+                if (disk.getUsableSpace() < neededBytes)
+                    throw new ObjectStoreException("the backup would leave the index too little room on their disk");
+                put(piece, copy);
+            }
             checked.add(piece.hash());
             leftBytes -= piece.size();
             pendingBytes = leftBytes;
@@ -167,11 +175,7 @@ final class BackupWriter {
         return claim;
     }
 
-    private void put(Piece piece, Path copy, long indexBytes) throws IOException, ObjectStoreException {
-        // A merge may need the index's size again, and a gateway stops when its disk is full.
-        if (shelf.sharesDiskWith(data) && Files.getFileStore(data).getUsableSpace() < indexBytes + SPARE_DISK_BYTES) {
-            throw new ObjectStoreException("the backup would leave the index too little room on their disk");
-        }
+    private void put(Piece piece, Path copy) throws IOException, ObjectStoreException {
         try (FileChannel file = FileChannel.open(copy.resolve(piece.file()))) {
             shelf.put(piece, () -> new FileRange(file, piece.offset(), piece.size()));
             if (isStored(piece)) return;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.Genesis;
@@ -38,8 +39,10 @@ record KeptRoster(Path file) {
 
     void write(Hash ledger, Roster roster) {
         try {
-            DurableFiles.replace(
-                    file, new Writer().put(checksum(ledger, roster)).put(roster).toBytes());
+            byte[] content =
+                    new Writer().put(checksum(ledger, roster)).put(roster).toBytes();
+            if (!Files.exists(file) || !Arrays.equals(content, Files.readAllBytes(file)))
+                DurableFiles.replace(file, content);
         } catch (IOException e) {
             LOG.log(Level.WARNING, "cannot keep the roster in " + file + ": " + e);
         }

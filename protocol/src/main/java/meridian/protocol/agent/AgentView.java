@@ -1,6 +1,9 @@
 package meridian.protocol.agent;
 
 import java.time.LocalDate;
+import java.util.Collections;
+import java.util.Map;
+import java.util.WeakHashMap;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +13,14 @@ import org.jspecify.annotations.Nullable;
 /// @param cutOver null until the ledger has switched. The register then holds only what the genesis says
 /// @param timeMillis the latest ledger time at which this is known to have held, or 0 before any node has answered
 public record AgentView(AgentRegister register, @Nullable CutOver cutOver, long timeMillis) {
+    /// With a thousand banks each takes half a megabyte, so the gateways of a process share it.
+    private static final Map<Genesis, AgentRegister> FOUNDING = Collections.synchronizedMap(new WeakHashMap<>());
+
     /// What is known before any node has answered.
     public static AgentView of(Genesis genesis) {
         boolean isNew = NewForms.holdUnder(genesis.rulesVersion());
-        return new AgentView(AgentRegister.founding(genesis.roster()), isNew ? CutOver.NONE : null, 0);
+        AgentRegister register = FOUNDING.computeIfAbsent(genesis, _ -> AgentRegister.founding(genesis.roster()));
+        return new AgentView(register, isNew ? CutOver.NONE : null, 0);
     }
 
     /// The last settlement date on which no later register can name another bank than this one does.

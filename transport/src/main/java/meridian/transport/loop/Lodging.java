@@ -12,6 +12,9 @@ final class Lodging {
     /// Lower, so that a loop near the limit does not move at every review.
     private static final double RETURN_BELOW = 0.35;
 
+    /// Handing a lighter loop's work to another thread costs about as much as doing it.
+    private static final double LIGHT = 0.05;
+
     /// @param load the part of the time that it has lately spent in tasks
     record Lodger(double load, boolean isAway) {}
 
@@ -27,7 +30,9 @@ final class Lodging {
         for (int index : lightestFirst) {
             Lodger lodger = lodgers.get(index);
             load += lodger.load;
-            away.set(index, lodgers.size() > 1 && load > (lodger.isAway ? RETURN_BELOW : LEAVE_ABOVE));
+            away.set(
+                    index,
+                    lodgers.size() > 1 && lodger.load > LIGHT && load > (lodger.isAway ? RETURN_BELOW : LEAVE_ABOVE));
         }
         return away;
     }

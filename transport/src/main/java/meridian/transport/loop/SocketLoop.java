@@ -16,9 +16,11 @@ public final class SocketLoop implements RunningLoop {
     /// After this long, the sockets and the other loops get the thread.
     private static final long TURN_NANOS = 500_000;
 
-    /// A loop that takes longer than this twice in a second may be waiting for its disk. It leaves a shared thread
-    /// until it has been quick for a second.
     static final long LONG_TURN_NANOS = 2_000_000;
+
+    /// A loop with this many long turns in a second may be waiting for its disk, and leaves a shared thread for a
+    /// second. Any loop has a few, when its thread loses the core.
+    private static final int MANY_LONG_TURNS = 8;
 
     private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -35,7 +37,9 @@ public final class SocketLoop implements RunningLoop {
     private volatile boolean isAway;
     private volatile boolean ended;
     private volatile long slowNanos = System.nanoTime() - SECOND_NANOS;
-    private long longTurnNanos = slowNanos;
+    private long countedFromNanos = slowNanos;
+    private int longTurns;
+    private volatile long beatNanos = System.nanoTime();
     private long reviewedBusyNanos;
 
     SocketLoop(String name, SocketThread home, Consumer<Throwable> onFailure) {
@@ -54,6 +58,22 @@ public final class SocketLoop implements RunningLoop {
     @Override
     public void after(long delayNanos, Runnable task) {
         home.schedule(delayNanos, () -> post(task));
+    }
+
+    /// On a shared thread it keeps to a beat, so a single pause may be shorter or longer by half.
+    @Override
+    public void every(Duration pause, Runnable task) {
+        long nanos = pause.toNanos();
+        long lateNanos = home.isShared() ? Math.floorMod(nanoTime() - beatNanos + nanos / 2, nanos) - nanos / 2 : 0;
+        after(nanos - lateNanos, () -> {
+            task.run();
+            every(pause, task);
+        });
+    }
+
+    /// The periodic tasks of both then share a wake-up, and what they send shares a packet.
+    public void keepInStepWith(SocketLoop other) {
+        beatNanos = other.beatNanos;
     }
 
     @Override
@@ -134,11 +154,13 @@ public final class SocketLoop implements RunningLoop {
     }
 
     private void tookLong(long nowNanos) {
-        if (nowNanos - longTurnNanos < SECOND_NANOS) {
-            slowNanos = nowNanos;
-            isAway = true;
+        if (nowNanos - countedFromNanos > SECOND_NANOS) {
+            countedFromNanos = nowNanos;
+            longTurns = 0;
         }
-        longTurnNanos = nowNanos;
+        if (++longTurns < MANY_LONG_TURNS) return;
+        slowNanos = nowNanos;
+        isAway = true;
     }
 
     @Override

@@ -56,7 +56,7 @@ class SharedThreadsTest {
     void aLoopThatIsSlowAgainAndAgainLeavesTheThread() throws Exception {
         SocketLoop slow = thread.newLoop("slow", _ -> {});
         var isAway = new CompletableFuture<Boolean>();
-        for (int i = 0; i < 4; i++) slow.post(() -> LockSupport.parkNanos(2 * SocketLoop.LONG_TURN_NANOS));
+        for (int i = 0; i < 30; i++) slow.post(() -> LockSupport.parkNanos(2 * SocketLoop.LONG_TURN_NANOS));
         slow.post(() -> isAway.complete(slow.isAway()));
         assertTrue(isAway.get(30, SECONDS));
     }
