@@ -33,7 +33,8 @@ public final class Checker implements Consumer<Posting> {
     private BitSet @Nullable [] answered;
 
     // The last of our own transfers that was replayed, and its position.
-    private TransferFields transfer = new TransferFields();
+    private long lastIdHigh;
+    private long lastIdLow;
     private long lastHeight;
     private int lastIndex = Integer.MAX_VALUE;
 
@@ -45,7 +46,7 @@ public final class Checker implements Consumer<Posting> {
         model = new Model(opening, closing);
         lastHeight = opening.height();
         answers = transcript.answers();
-        certified = new CertifiedOrder(answers, traffic);
+        certified = new CertifiedOrder(answers, traffic, opening.accounts());
         feeds = new ExpectedFeeds(transcript.feeds(), traffic.banks());
         readings = new ArrayDeque<>(transcript.readings().stream()
                 .sorted(Comparator.comparingLong(Reading::height))
@@ -59,7 +60,7 @@ public final class Checker implements Consumer<Posting> {
     public void accept(Posting posting) {
         replayThrough(posting.height(), posting.index());
         if (lastHeight == posting.height() && lastIndex == posting.index()) {
-            if (transfer.idHigh == posting.idHigh() && transfer.idLow == posting.idLow()) return;
+            if (lastIdHigh == posting.idHigh() && lastIdLow == posting.idLow()) return;
             findings.add(() -> at(posting.height(), posting.index()) + " the node lists another transfer");
             return;
         }
@@ -70,7 +71,13 @@ public final class Checker implements Consumer<Posting> {
                     () -> at(posting.height(), posting.index()) + " is a transfer that was refused or is a repeat");
         }
         checkReadingsBelow(posting.height());
-        if (posting.applied()) move(posting.height(), posting.index(), posting.fields());
+        if (posting.applied())
+            move(
+                    posting.height(),
+                    posting.index(),
+                    posting.fields(),
+                    opening.accounts().slotOf(posting.from()),
+                    opening.accounts().slotOf(posting.to()));
     }
 
     private boolean isAnswered(int bank, int sequence) {
@@ -105,8 +112,8 @@ public final class Checker implements Consumer<Posting> {
     }
 
     private void replayThrough(long height, int index) {
-        while (certified.hasMore() && !isAfter(certified.height(), certified.index(), height, index)) {
-            replay(certified.height(), certified.index(), Outcome.of((byte) certified.code()));
+        while (certified.hasMore() && !isAfter(certified.height, certified.index, height, index)) {
+            replay(certified.height, certified.index, Outcome.of((byte) certified.code));
             certified.advance();
         }
     }
@@ -119,16 +126,18 @@ public final class Checker implements Consumer<Posting> {
         lastHeight = height;
         lastIndex = index;
         checkReadingsBelow(height);
-        transfer = certified.transfer();
-        Outcome expected = model.decide(transfer.from, transfer.to, transfer.amount, actual);
+        TransferFields transfer = certified.transfer;
+        lastIdHigh = transfer.idHigh;
+        lastIdLow = transfer.idLow;
+        Outcome expected = model.decide(transfer, certified.payerSlot, certified.payeeSlot, actual);
         if (actual != expected)
             findings.add(() -> at(height, index) + " the outcome is " + actual + " and not " + expected);
         // Follow the ledger, so that one wrong outcome counts once.
-        if (actual == Outcome.APPLIED) move(height, index, transfer);
+        if (actual == Outcome.APPLIED) move(height, index, transfer, certified.payerSlot, certified.payeeSlot);
     }
 
-    private void move(long height, int index, TransferFields applied) {
-        model.move(applied.from, applied.to, applied.amount);
+    private void move(long height, int index, TransferFields applied, int payerSlot, int payeeSlot) {
+        model.move(payerSlot, payeeSlot, applied.amount);
         feeds.add(height, index, applied, model);
     }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.traffic.AccountDirectory;
+import meridian.testkit.load.traffic.TransferFields;
 import org.jspecify.annotations.Nullable;
 
 /// What a ledger must do with a transfer, written from the documented rules.
@@ -24,23 +25,26 @@ final class Model {
 
     /// The outcome that the rules give. No export says when an account's limit changed, or how much is held, so where
     /// that leaves a choice which includes the actual outcome, it is that one.
-    Outcome decide(long from, long to, long amount, Outcome actual) {
-        if (limitsBefore.isEmpty() && limitsAfter.isEmpty()) return decide(from, null, to, null, amount, actual);
+    ///
+    /// @param payer the account's slot, as is `payee`
+    Outcome decide(TransferFields transfer, int payer, int payee, Outcome actual) {
+        long amount = transfer.amount;
+        if (limitsBefore.isEmpty() && limitsAfter.isEmpty()) return decide(payer, null, payee, null, amount, actual);
         for (var payers : List.of(limitsBefore, limitsAfter)) {
             for (var payees : List.of(limitsBefore, limitsAfter)) {
-                if (decide(from, payers.get(from), to, payees.get(to), amount, actual) == actual) return actual;
+                if (decide(payer, payers.get(transfer.from), payee, payees.get(transfer.to), amount, actual) == actual)
+                    return actual;
             }
         }
-        return decide(from, limitsBefore.get(from), to, limitsBefore.get(to), amount, actual);
+        return decide(payer, limitsBefore.get(transfer.from), payee, limitsBefore.get(transfer.to), amount, actual);
     }
 
     private Outcome decide(
-            long from, @Nullable Limit ofPayer, long to, @Nullable Limit ofPayee, long amount, Outcome actual) {
-        int payer = accounts.slotOf(from);
+            int payer, @Nullable Limit ofPayer, int payee, @Nullable Limit ofPayee, long amount, Outcome actual) {
         if (payer < 0) return Outcome.UNKNOWN_PAYER;
         if (ofPayer == Limit.CLOSED) return Outcome.PAYER_CLOSED;
         if (ofPayer == Limit.FROZEN) return Outcome.PAYER_FROZEN;
-        if (accounts.slotOf(to) < 0) return Outcome.UNKNOWN_PAYEE;
+        if (payee < 0) return Outcome.UNKNOWN_PAYEE;
         if (ofPayee == Limit.CLOSED) return Outcome.PAYEE_CLOSED;
         if (ofPayee == Limit.FROZEN) return Outcome.PAYEE_FROZEN;
         boolean isReserved = ofPayer == Limit.HELD && actual == Outcome.INSUFFICIENT_FUNDS;
@@ -48,9 +52,7 @@ final class Model {
     }
 
     /// Accounts that were opened after the start are not followed.
-    void move(long from, long to, long amount) {
-        int payer = accounts.slotOf(from);
-        int payee = accounts.slotOf(to);
+    void move(int payer, int payee, long amount) {
         if (payer >= 0) balances[payer] -= amount;
         if (payee >= 0) balances[payee] += amount;
     }

@@ -132,7 +132,7 @@ final class HttpGateway {
     /// It learns the number of restart ceremonies from the first answer, which is a refusal if there have been any.
     CompletableFuture<Feed> feed(long fromHeight) {
         var page = new CompletableFuture<byte[]>();
-        String path = "/v1/feed?own_floor=true&from_height=" + fromHeight + "&restarts=" + restarts;
+        String path = "/v1/feed?from_height=" + fromHeight + "&restarts=" + restarts;
         connections.send(request(HttpMethod.GET, path, ""), response -> {
             if (response == null) page.completeExceptionally(new IOException("no answer"));
             else page.complete(ByteBufUtil.getBytes(response.content()));

@@ -66,7 +66,7 @@ final class SdkDoor implements Door {
 
     @Override
     public CompletableFuture<Feed> feed(long fromHeight) {
-        return gateway.withOwnFloor().feed(fromHeight, 0, Feed.PRESENT, 0, TIMEOUT);
+        return gateway.feed(fromHeight, 0, Feed.PRESENT, 0, TIMEOUT);
     }
 
     @Override
