@@ -10,7 +10,7 @@ banks run on different hosts. A minute at 1,000,000/s is 60 million transfers: a
 
 **Transfers are recomputed, not kept.** Each is a pure function of the seed, its bank and its sequence number, and so is
 its due time. The record holds only runs: "these 80 consecutive transfers were applied at this height from this index,
-and were answered at this time". Waits, percentiles and the model are all worked out afterwards.
+and were answered at this time". Waits, percentiles and the model were at first all worked out afterwards.
 
 Measured with a stand-in for the gateway that answers at once, 15 million accounts and 2,000,000/s, on a 32-core
 machine that other work kept at a load average of 130:
@@ -40,6 +40,39 @@ transfer from a node explains it, but takes about as long as the run. So that is
 finds a difference. In a run at 20,000/s with payments from a second client, three members killed and then every
 process, the first pass found differences and the second none.
 
+## A thousand banks
+
+With 300 banks at 200,000/s the check had not finished after 220 s. That run was not profiled, and three causes were read
+from the code. Each request left an object, and a request is what one bank has due in 250 µs. The first transfer of each
+was sent again, one bank after another. And an export took four arrays of 8 bytes an account.
+
+| Change | Gain |
+|---|---|
+| Each host counts its waits as the answers come | The record needs no times. It costs 0.05 of a core at 200,000/s |
+| Answers that continue each other are joined, and packed by height | 12 million transfers are 1.45 million stretches, in 14 MB |
+| Both ends of each stretch are confirmed, 32 requests at once | 1.9 million resends a minute. The first alone would miss a joined stretch that was split between blocks |
+| Accounts as runs of keys, and balances as packed differences | One array of 8 bytes an account, and only during the replay |
+| Other threads work out the transfers, a few pages ahead | A minute's replay with 100 million accounts took 10.7 s, on four threads without huge pages |
+| No search for each balance when both exports have the same accounts | 5.5 s, with eight threads and the benchmark's own JVM flags, so not by itself |
+| Those threads also find the slots, and pass numbers in place of objects | 2.8 s, and 25 s for ten minutes |
+
+The times are single runs with made-up answers, on a busy machine. Whole runs of `testkit/drills/sites` on 32 quiet
+cores, from the end of the load until every `bench` had ended: 7 s after 20 s of 200,000/s from 100 banks with 15 million
+accounts, and 34 s after 15 s of 20,000/s from 1,000 banks with their feeds and 100 million accounts. The second
+overloaded the machine, and includes an export of over 2 GB and closing 1,000 gateways.
+
+Replaying during the run would make the check's time and memory independent of the run's length. It was not built: the
+hosts would have to stream their answers to one, across the very network that a drill is cutting.
+
+**Feeds are checked by digest.** A minute has 24 million entries. Each bank folds its own into 64 bits, and the replay
+does the same. So all hosts must read to one height, and meet once more to agree on it. The closing export starts then.
+
+**Connections of their own** are a property of the gateways' host, `meridian.ownConnections`, and no setting, since no
+operator would want it. Banks still share threads and checks of signatures, so it shows the nodes' cost and not the banks'.
+
+**Distances.** The kernel had no netem. A delay line for each host, on a tun device, took 1.5 cores for ten hosts with a
+tick of 250 µs and hardly any load. With 500 µs twelve take that at 200,000/s, and 3.4 with 1,000 banks' own connections.
+
 ## Wrong guesses
 
 - The benchmark's JVM first took 3% of the machine's memory at start and could grow to 60%. On a 128 GB machine a 5 s run
@@ -47,3 +80,4 @@ process, the first pass found differences and the second none.
   size, and the JVM's warnings go to standard error.
 - A test of replayed batches signed its next batch on the head that it had just made. It never applied: the bank's real
   gateway had seen a batch that it did not sign and opened anew, as it should.
+- The drill first started the liar with `meridian drill`. Beside 13 busy members that outlasted the leader's turn of 1.5 s.

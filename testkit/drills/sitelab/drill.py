@@ -4,6 +4,7 @@ import shlex
 import signal
 import subprocess
 import time
+import uuid
 from argparse import Namespace
 
 from hostlab.geography import SITE_NAMES
@@ -15,6 +16,7 @@ from .cpu import Sample
 from .report import Run
 
 PATIENCE_S = 600
+LIE_PATIENCE_S = 5
 WATCH_EVERY_S = 0.1
 # The last sample is taken while the load still runs.
 LAST_SAMPLE_EARLY_S = 0.5
@@ -102,8 +104,12 @@ class Drill:
         self._note(f"{' '.join(struck)} of site {SITE_NAMES[site]} {'dark' if is_dark else 'killed'}, with {leader} leading")
 
     def _lie(self, liar: str) -> None:
-        if self._sites.spawn("lie", self._sites.hosts[liar], "drill", liar, *self._options.lie.split()).wait():
-            raise SystemExit("sites: " + self._sites.notes_of("lie"))
+        """It leaves the order as `meridian drill` does, whose start can outlast a turn on a busy machine."""
+        folder = self._sites.work / self._sites.hosts[liar] / liar
+        (folder / "drill.new").write_text(f"{uuid.uuid4()} {self._options.lie}")
+        (folder / "drill.new").rename(folder / "drill")
+        if not wait_for((folder / "drill.done").exists, LIE_PATIENCE_S):
+            raise SystemExit(f"sites: {liar} did not take the order '{self._options.lie}'; see 'meridian drill --help'")
         self._note(f"{liar} lies: {self._options.lie}")
 
     def _watch_until(self, end_s: float) -> None:
