@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import meridian.protocol.operation.Outcome;
 
 /// Holds what the systems of payers and of a payee hear of their payments against each other and against the ledger. It
@@ -17,11 +18,14 @@ public final class Agreement {
     public record Offer(int payer, UUID id) {}
 
     private final Checker checker;
+    private final IntPredicate isHonest;
     private final Set<Offer> made = new LinkedHashSet<>();
     private final Set<Offer> accepted = new HashSet<>();
     private final Map<Offer, String> statuses = new HashMap<>();
 
-    public Agreement(Checker checker) {
+    /// Nothing is promised of the offers of a bank that has turned rogue.
+    public Agreement(Checker checker, IntPredicate isHonest) {
+        this.isHonest = isHonest;
         this.checker = checker;
     }
 
@@ -40,7 +44,7 @@ public final class Agreement {
 
     /// One of the two systems has heard `ACSC` or `RJCT`.
     public void heard(String who, Offer offer, String status) {
-        if (!checker.isWithinFaultModel()) return;
+        if (!checker.isWithinFaultModel() || !isHonest.test(offer.payer())) return;
         String earlier = statuses.putIfAbsent(offer, status);
         BANKS_AGREE.require(
                 earlier == null || earlier.equals(status),
@@ -53,6 +57,7 @@ public final class Agreement {
         if (!checker.isWithinFaultModel()) return;
         var credited = new HashSet<UUID>();
         for (Offer offer : made) {
+            if (!isHonest.test(offer.payer())) continue;
             requireTrue(offer, statuses.getOrDefault(offer, "not answered"));
             if (!isPaid(offer)) continue;
             BANKS_AGREE.require(accepted.contains(offer), () -> offer + " was paid, and never accepted");

@@ -63,7 +63,7 @@ public final class BankSystems {
     public BankSystems(Consortium consortium, Dice dice) {
         this.consortium = consortium;
         this.dice = dice;
-        agreement = new Agreement(consortium.checker());
+        agreement = new Agreement(consortium.checker(), this::isHonest);
         var announced = new HashSet<Hash>();
         // What an offer becomes depends on its verdict, so the checker is told of it as it is signed.
         consortium.network().tap((machine, message) -> {
@@ -76,6 +76,10 @@ public final class BankSystems {
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
+    }
+
+    boolean isHonest(int bank) {
+        return consortium.banks().stream().anyMatch(each -> each.index() == bank);
     }
 
     public Agreement agreement() {
@@ -97,8 +101,8 @@ public final class BankSystems {
                 offer.id(),
                 genesis.currency(),
                 Amount.format(amount, genesis.decimals()),
-                consortium.bank(offer.payer()),
-                consortium.bank(payee));
+                consortium.roster().nameOfBank(offer.payer()),
+                consortium.roster().nameOfBank(payee));
     }
 
     /// Gives `then` the status, unless the gateway dies first. So do all the calls here.

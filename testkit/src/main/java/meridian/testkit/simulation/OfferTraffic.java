@@ -29,6 +29,10 @@ public final class OfferTraffic {
 
     private final Consortium consortium;
     private final Dice dice;
+
+    /// By index, as they were at the start.
+    private final List<SimBank> banks;
+
     private final BankSystems systems;
     private final Map<Offer, String> openAtPayer = new LinkedHashMap<>();
     private final Map<Ticket.Ref, Ticket> openAtPayee = new LinkedHashMap<>();
@@ -42,8 +46,9 @@ public final class OfferTraffic {
     public OfferTraffic(Consortium consortium, Dice dice) {
         this.consortium = consortium;
         this.dice = dice;
+        banks = List.copyOf(consortium.banks());
         systems = new BankSystems(consortium, dice.fork());
-        var _ = consortium.bank(PAYEE).addSpare();
+        var _ = banks.get(PAYEE).addSpare();
         offerNext();
         repeatWhatIsOpen();
     }
@@ -88,12 +93,10 @@ public final class OfferTraffic {
         if (isFinishing || made >= MOST_OFFERS) return;
         consortium.after(dice.millis(20, 600), this::offerNext);
         if (consortium.chain().height() == 0
-                || !consortium.bank(PAYEE).gateway().core().hasNewForms()) return;
+                || !banks.get(PAYEE).gateway().core().hasNewForms()) return;
         var id = new UUID(dice.nextLong(), dice.nextLong());
         long amount = dice.chance(0.1) ? Long.MAX_VALUE : 1;
-        for (int payer : dice.some(
-                dice.chance(0.4) ? 2 : 1,
-                List.of(0, Math.min(2, consortium.banks().size() - 1)))) {
+        for (int payer : dice.some(dice.chance(0.4) ? 2 : 1, List.of(0, Math.min(2, banks.size() - 1)))) {
             var offer = new Offer(payer, id);
             made++;
             openAtPayer.put(offer, systems.pacs008(offer, PAYEE, amount));
@@ -116,9 +119,11 @@ public final class OfferTraffic {
     private void repeatWhatIsOpen() {
         if (isFinished) return;
         consortium.after(ROUND, this::repeatWhatIsOpen);
+        openAtPayer.keySet().removeIf(offer -> !systems.isHonest(offer.payer()));
+        if (!systems.isHonest(PAYEE)) openAtPayee.clear();
         List.copyOf(openAtPayer.keySet()).forEach(this::send);
         for (Ticket ticket : List.copyOf(openAtPayee.values())) systems.ask(anyGateway(PAYEE), ticket, this::ended);
-        for (SimGateway gateway : consortium.bank(PAYEE).gateways())
+        for (SimGateway gateway : banks.get(PAYEE).gateways())
             poll(gateway, polls.merge(gateway.name(), 1L, Long::sum), 0);
     }
 
@@ -152,7 +157,7 @@ public final class OfferTraffic {
     }
 
     private SimGateway anyGateway(int bank) {
-        SimBank of = consortium.bank(bank);
+        SimBank of = banks.get(bank);
         return isFinishing || dice.chance(0.6) ? of.gateway() : dice.pick(of.gateways());
     }
 }

@@ -31,7 +31,7 @@ final class Script {
     private static final int HOLD_MILLIS = 1500;
     private static final int RACE_MILLIS = 300;
 
-    private record Account(Teller teller, String name) {}
+    record Account(Teller teller, String name) {}
 
     private final List<Teller> tellers;
     private final SplittableRandom dice;
@@ -47,8 +47,8 @@ final class Script {
     }
 
     void play() throws InterruptedException {
-        step(payer, APPLIED, on("open", payer));
-        step(payee, APPLIED, on("open", payee));
+        open(payer);
+        open(payee);
         fund("issue", payer, 100);
         reserveAndDecide("post_hold", "void_hold");
         expectBalance(payer, 70, 0);
@@ -67,6 +67,10 @@ final class Script {
         step(payee, APPLIED, on("close", payee));
         step(payer, APPLIED, on("close", payer));
         step(payer, "account_closed", on("open", payer));
+    }
+
+    void open(Account account) throws InterruptedException {
+        step(account, APPLIED, on("open", account));
     }
 
     private void reserveAndDecide(String decision, String tooLate) throws InterruptedException {
@@ -112,7 +116,7 @@ final class Script {
     }
 
     /// Every other bank approves, which is enough under any parameters.
-    private void fund(String kind, Account account, long minorUnits) throws InterruptedException {
+    void fund(String kind, Account account, long minorUnits) throws InterruptedException {
         String reference = HexFormat.of().toHexDigits(dice.nextLong());
         step(account, "not_approved", funding(kind, account, minorUnits, reference));
         for (Teller approver : tellers) {
@@ -162,7 +166,7 @@ final class Script {
                 .collect(Collectors.joining(" "));
     }
 
-    private void expectBalance(Account account, long balance, long held) throws InterruptedException {
+    void expectBalance(Account account, long balance, long held) throws InterruptedException {
         Teller teller = account.teller();
         JsonNode read = read(account, "/v1/accounts/" + account.name());
         teller.recorder()
@@ -188,7 +192,10 @@ final class Script {
     }
 
     private Account freshAccount() {
-        Teller teller = tellers.get(dice.nextInt(tellers.size()));
+        return freshAccountAt(tellers.get(dice.nextInt(tellers.size())));
+    }
+
+    Account freshAccountAt(Teller teller) {
         return new Account(teller, teller.plan().spell(Plan.freshAccount(teller.bank(), dice)));
     }
 

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Plan;
@@ -63,6 +64,17 @@ public final class Traffic {
         for (int i = 0; i < SCRIPTS; i++) {
             SplittableRandom own = fresh.split();
             crew.repeat(Duration.ofMillis(200), () -> new Script(tellers, own).play());
+        }
+        if (NewForms.holdUnder(genesis.rulesVersion())) startRemittances(tellers, crew, fresh);
+    }
+
+    private static void startRemittances(List<Teller> tellers, Crew crew, SplittableRandom fresh) {
+        var inbox = new Inbox(tellers.getLast());
+        for (int i = 0; i < SCRIPTS; i++) {
+            SplittableRandom forPayee = fresh.split();
+            SplittableRandom forPayers = fresh.split();
+            crew.repeat(Duration.ofMillis(200), () -> inbox.serve(crew, forPayee));
+            crew.repeat(Duration.ofMillis(200), () -> new Remittances(tellers, inbox, forPayers).play(crew));
         }
     }
 }

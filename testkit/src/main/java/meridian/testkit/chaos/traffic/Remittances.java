@@ -1,0 +1,99 @@
+package meridian.testkit.chaos.traffic;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import meridian.cli.csv.Spellings;
+import meridian.testkit.chaos.history.Promise;
+import meridian.testkit.chaos.traffic.Api.Reply;
+import meridian.testkit.chaos.traffic.Script.Account;
+
+/// Payments by message between fresh accounts, each of which two banks offer to a third at once. Each payer's status is
+/// held against
+/// the payee's, and all of them against the balances.
+final class Remittances {
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+    private static final int PAYMENTS = 20;
+
+    private final Inbox inbox;
+    private final SplittableRandom dice;
+    private final Script script;
+    private final List<Account> payers;
+    private final Account payee;
+
+    /// The first two banks pay.
+    Remittances(List<Teller> tellers, Inbox inbox, SplittableRandom dice) {
+        this.inbox = inbox;
+        this.dice = dice;
+        script = new Script(tellers, dice);
+        payers = tellers.stream().limit(2).map(script::freshAccountAt).toList();
+        payee = script.freshAccountAt(inbox.teller());
+    }
+
+    void play(Crew crew) throws InterruptedException {
+        script.open(payee);
+        for (Account payer : payers) {
+            script.open(payer);
+            script.fund("issue", payer, PAYMENTS);
+        }
+        var paid = new int[payers.size()];
+        for (int i = 0; i < PAYMENTS && crew.isWorking(); i++) offer(UUID.randomUUID(), paid);
+        for (int i = 0; i < paid.length; i++) script.expectBalance(payers.get(i), PAYMENTS - paid[i], 0);
+        script.expectBalance(payee, IntStream.of(paid).sum(), 0);
+    }
+
+    private void offer(UUID id, int[] paid) throws InterruptedException {
+        var sending = new ArrayList<FutureTask<String>>();
+        for (Account payer : payers) {
+            SplittableRandom own = dice.split();
+            sending.add(new FutureTask<>(() -> send(payer, id, own)));
+            Thread.startVirtualThread(sending.getLast());
+        }
+        try {
+            int credits = 0;
+            for (int i = 0; i < paid.length; i++) {
+                String status = sending.get(i).get();
+                String bank = Spellings.bankOf(payers.get(i).name());
+                expect("the payee's status of " + bank + " " + id, status, inbox.outcomeOf(bank, id));
+                if (!status.equals("ACSC")) continue;
+                paid[i]++;
+                expect("the banks that paid " + id, "1", String.valueOf(++credits));
+            }
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        } finally {
+            sending.forEach(each -> each.cancel(true));
+        }
+    }
+
+    /// Returns the final status.
+    private String send(Account payer, UUID id, SplittableRandom own) throws InterruptedException {
+        Teller teller = payer.teller();
+        String transaction =
+                "<CdtTrfTxInf><PmtId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt Ccy=\"%s\">%s</IntrBkSttlmAmt>%s%s</CdtTrfTxInf>"
+                        .formatted(
+                                id,
+                                teller.plan().header().currency(),
+                                teller.amount(1),
+                                Pacs.party("Dbtr", payer.name()),
+                                Pacs.party("Cdtr", payee.name()));
+        String message = Pacs.envelope("offer", 1, transaction)
+                .replace("</MsgId>", "</MsgId><CreDtTm>" + Instant.now() + "</CreDtTm>");
+        while (true) {
+            Reply reply = teller.api().attempt(own).post("/v1/messages", message);
+            String status = reply.code() == 200 ? Elements.text(reply.text(), "TxSts") : "PDNG";
+            if (!status.equals("PDNG")) return status;
+            Thread.sleep(RETRY_PAUSE);
+        }
+    }
+
+    private void expect(String what, String expected, String actual) {
+        payee.teller().recorder().expect(Promise.BANKS_AGREE, what, expected, actual);
+    }
+}
