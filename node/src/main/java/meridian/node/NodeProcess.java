@@ -104,6 +104,7 @@ public final class NodeProcess implements AutoCloseable {
         var monitor = new Monitor(replica, ported, network, disk.files(), genesis.decimals());
         pinning.tell(network::update, replica.catchup()::isLevelWithPeers);
         replica.catchup().serveOnlyWhile(pinning::isKnown);
+        pinning.writeSeatsOn(ported.loop("journal-spares")::post);
         replica.follower().listen(pinning);
         replica.follower().listen(label);
         replica.follower().listen(new KnownBanksFile(settings, genesis, replica.follower()::epochs));

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,6 +26,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.FollowerListener;
@@ -49,9 +52,25 @@ final class Pinning implements FollowerListener {
 
     private record Unproved(long height, Roster roster) {}
 
+    private record Kept(long height, Roster roster, List<PublicKey> revoked) implements Writable {
+        Hash checksum(Hash ledger) {
+            return Sha256.of("pinned/1", out -> out.put(ledger).put(this));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(height).put(roster).list(revoked);
+        }
+    }
+
     private final Path file;
     private final RosterFile given;
     private final Set<PublicKey> revoked = new LinkedHashSet<>();
+
+    /// The newest that has yet to be written. Whoever writes holds its monitor.
+    private final AtomicReference<@Nullable Kept> unwritten = new AtomicReference<>();
+
+    private Executor background = Runnable::run;
     private Consumer<Roster> network = _ -> {};
     private BooleanSupplier isLevel = () -> false;
     private volatile Roster own;
@@ -75,6 +94,11 @@ final class Pinning implements FollowerListener {
     synchronized void tell(Consumer<Roster> listener, BooleanSupplier isLevelWithPeers) {
         network = listener;
         isLevel = isLevelWithPeers;
+    }
+
+    /// A change of seats revokes no key, and every bank waits for the thread that executes it. So it is written here.
+    synchronized void writeSeatsOn(Executor executor) {
+        background = executor;
     }
 
     /// The newest that this node has executed.
@@ -156,22 +180,32 @@ final class Pinning implements FollowerListener {
     }
 
     private void keep(long height, Roster roster) {
+        boolean isOfSeatsAlone =
+                isKept && roster.nodes().equals(own.nodes()) && roster.banks().equals(own.banks());
         own.nodes().forEach(node -> revoked.add(node.identityKey()));
         roster.nodes().forEach(node -> revoked.remove(node.identityKey()));
         own = roster;
         ownHeight = height;
         isKept = true;
-        try {
-            DurableFiles.replace(
-                    file,
-                    new Writer()
-                            .put(checksum(given.ledger()))
-                            .u64(height)
-                            .put(roster)
-                            .list(List.copyOf(revoked))
-                            .toBytes());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        unwritten.set(kept());
+        if (isOfSeatsAlone) background.execute(this::write);
+        else write();
+    }
+
+    private void write() {
+        synchronized (unwritten) {
+            Kept newest = unwritten.getAndSet(null);
+            if (newest == null) return;
+            try {
+                DurableFiles.replace(
+                        file,
+                        new Writer()
+                                .put(newest.checksum(given.ledger()))
+                                .put(newest)
+                                .toBytes());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 
@@ -183,7 +217,7 @@ final class Pinning implements FollowerListener {
                 ownHeight = in.u64();
                 own = Roster.read(in);
                 revoked.addAll(in.list(Integer.MAX_VALUE, PublicKey::read));
-                require(stored.equals(checksum(ledger)), "wrong checksum");
+                require(stored.equals(kept().checksum(ledger)), "wrong checksum");
                 return stored;
             });
             isKept = true;
@@ -195,8 +229,7 @@ final class Pinning implements FollowerListener {
         }
     }
 
-    private Hash checksum(Hash ledger) {
-        return Sha256.of(
-                "pinned/1", out -> out.put(ledger).u64(ownHeight).put(own).list(List.copyOf(revoked)));
+    private Kept kept() {
+        return new Kept(ownHeight, own, List.copyOf(revoked));
     }
 }

@@ -52,6 +52,28 @@ class PinningTest {
     }
 
     @Test
+    void aChangeOfSeatsIsWrittenLaterAndNeverOverARevocation() {
+        Pinning pinning = started(0);
+        var later = new ArrayList<Runnable>();
+        pinning.writeSeatsOn(later::add);
+        pinning.reached(commit(1, 0), founding);
+        Roster second = founding.with(List.of(), founding.committee().renewed(0, 6));
+        Roster third = second.with(List.of(), second.committee().renewed(0, 8));
+        Roster revoking = third.with(rotated.requireNode("core"));
+
+        pinning.reached(commit(5, 0), second);
+        assertEquals(founding, started(0).roster());
+        later.removeFirst().run();
+        assertEquals(second, started(0).roster());
+
+        pinning.reached(commit(7, 0), third);
+        pinning.reached(commit(10, 0), revoking);
+        assertEquals(revoking, started(0).roster());
+        later.removeFirst().run();
+        assertEquals(revoking, started(0).roster());
+    }
+
+    @Test
     void aRevokedKeyStaysOutWhileTheNodeStartsAndReplays() {
         started(0).reached(commit(10, 0), rotated);
 
