@@ -15,6 +15,7 @@ import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.ResultProof;
+import meridian.protocol.proof.RosterPages;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
@@ -34,6 +35,7 @@ public sealed interface Finding extends Writable {
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
             .with(6, Members.class, Members::read)
+            .with(20, RosterChanges.class, RosterChanges::read)
             .with(7, ResultAt.class, _ -> new ResultAt())
             .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)))
             .with(
@@ -147,6 +149,26 @@ public sealed interface Finding extends Writable {
         @Override
         public void write(Writer out) {
             out.put(cutOver).list(added).put(roster).put(otherRecords).put(summary);
+        }
+    }
+
+    record RosterChanges(RosterPages.Changes changes, Hash records, StateSummary summary) implements Finding {
+        /// Null if the changes do not fit the roster that the question named.
+        public @Nullable Members appliedTo(Roster known) {
+            try {
+                return new Members(changes.appliedTo(known), records, summary);
+            } catch (MalformedException _) {
+                return null;
+            }
+        }
+
+        static RosterChanges read(Reader in) {
+            return new RosterChanges(RosterPages.Changes.read(in), Hash.read(in), StateSummary.read(in));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.put(changes).put(records).put(summary);
         }
     }
 

@@ -2,6 +2,7 @@ package meridian.protocol.message;
 
 import java.util.List;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.proof.RosterPages;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -19,6 +20,7 @@ public sealed interface Question extends Writable {
             .with(4, BatchAt.class, in -> new BatchAt(in.u64(), in.u32()))
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
             .with(6, Members.class, in -> new Members(in.u64()))
+            .with(20, RosterChanges.class, in -> new RosterChanges(in.u64(), RosterPages.Digest.read(in)))
             .with(7, ResultAt.class, in -> new ResultAt(in.u64()))
             .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()))
             .with(9, EarlyBalance.class, in -> new EarlyBalance(Balance.read(in)))
@@ -110,6 +112,14 @@ public sealed interface Question extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(minHeight).u32(knownEntries);
+        }
+    }
+
+    /// As [Members], without what the asker has. It is asked only after the switch.
+    record RosterChanges(long minHeight, RosterPages.Digest known) implements Question {
+        @Override
+        public void write(Writer out) {
+            out.u64(minHeight).put(known);
         }
     }
 

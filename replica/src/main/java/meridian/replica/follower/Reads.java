@@ -23,6 +23,7 @@ import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.proof.RosterPages;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.membership.MembershipState;
@@ -58,6 +59,9 @@ public final class Reads implements Part {
     private final Map<Integer, TokenBucket> agentsByBank = new ConcurrentHashMap<>();
     private final AtomicIntegerArray openQueries = new AtomicIntegerArray(Roster.MAX_BANKS);
     private volatile boolean wasCurrent;
+
+    /// Of the roster that was last asked for. On the execution loop.
+    private RosterPages pages = RosterPages.NONE;
 
     /// Serves from the pipeline's state and block log.
     ///
@@ -129,7 +133,11 @@ public final class Reads implements Part {
             case Question.Feed feed -> feed.minHeight();
             case Question.BatchAt at -> at.height();
             case Question.HeaderAt at -> at.height();
-            case Question.Members _, Question.Agents _, Question.Chain _, Question.ResultAt _ -> 0;
+            case Question.Members _,
+                    Question.RosterChanges _,
+                    Question.Agents _,
+                    Question.Chain _,
+                    Question.ResultAt _ -> 0;
         };
         return least == 0 ? Long.MAX_VALUE : least;
     }
@@ -153,6 +161,8 @@ public final class Reads implements Part {
                         asker,
                         minHeight,
                         at -> new Finding.Members(at.roster(), at.membership().recordsHash(), at.summary()));
+            case Question.RosterChanges(long minHeight, var known) ->
+                read(asker, minHeight, at -> rosterSince(known, at));
             case Question.Agents agents -> read(asker, agents.minHeight(), at -> agentsFor(bank, agents, at));
             case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
             case Question.Chain chain -> history.chain(asker, chain);
@@ -163,6 +173,15 @@ public final class Reads implements Part {
             case Question.ResultAt at -> history.resultAt(asker, at);
             case Question.HeaderAt at -> history.headerAt(asker, at);
         }
+    }
+
+    private Finding rosterSince(RosterPages.Digest known, Ledger at) {
+        Roster roster = at.roster();
+        pages = pages.following(roster);
+        return new Finding.RosterChanges(
+                pages.changesSince(known, roster.committee(), roster.parameters()),
+                at.membership().recordsHash(),
+                at.summary());
     }
 
     /// Null before the switch, if the asker knows more than this state, or if its bank has asked for too much.

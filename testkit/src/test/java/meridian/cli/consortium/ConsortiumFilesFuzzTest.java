@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import meridian.cli.CommandFailure;
 import meridian.cli.restart.RestartFiles;
 import meridian.protocol.act.Act;
@@ -44,7 +45,7 @@ class ConsortiumFilesFuzzTest {
     private static final SigningDomain DOMAIN = CONSORTIUM.domain();
     private static final Signer GOVERNOR =
             CONSORTIUM.keyring().signerOf(CONSORTIUM.roster().bank(0).governanceKey());
-    private static final ClientMessage.Reply MEMBERS = Samples.replyWith(Finding.Members.class);
+    private static final ClientMessage.Reply MEMBERS = Samples.replyWith(Finding.RosterChanges.class);
 
     private final RestartFiles restartFiles = new RestartFiles(DOMAIN.ledger());
 
@@ -82,7 +83,7 @@ class ConsortiumFilesFuzzTest {
 
     @Test
     void restartPlans() {
-        var found = (Finding.Members) MEMBERS.finding();
+        var found = Objects.requireNonNull(((Finding.RosterChanges) MEMBERS.finding()).appliedTo(CONSORTIUM.roster()));
         var banks = new ProvenRoster(
                 found.roster(),
                 found.records(),

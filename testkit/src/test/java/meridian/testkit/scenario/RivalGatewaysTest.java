@@ -62,7 +62,7 @@ class RivalGatewaysTest {
                 .network()
                 .hold(sent -> sent.isTo(starting)
                         && sent.message() instanceof ClientMessage.Reply reply
-                        && reply.finding() instanceof Finding.Members);
+                        && reply.finding() instanceof Finding.RosterChanges);
 
         starting.restart();
         Payment payment = payAt(starting);

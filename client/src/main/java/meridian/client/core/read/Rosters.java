@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.client.Feed;
 import meridian.client.GatewayState;
+import meridian.client.UnavailableException;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.Fitness;
@@ -23,6 +24,7 @@ import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
+import meridian.protocol.proof.RosterPages;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,8 @@ public final class Rosters {
     /// How much later than its bank a gateway may hear of an act.
     private static final long LAG_NANOS = 1_000_000_000;
 
+    private record Fetch(long least, CompletableFuture<Commit> proven) {}
+
     private final int bank;
     private final Loop loop;
     private final Certificates certificates;
@@ -51,6 +55,8 @@ public final class Rosters {
     private @Nullable Hash membership;
     private Hash records = Hash.ZERO;
     private long provenHeight;
+    private RosterPages pages = RosterPages.NONE;
+    private @Nullable Fetch fetching;
     private boolean polling;
     private boolean looking;
     private boolean scouting;
@@ -105,6 +111,7 @@ public final class Rosters {
         current = founding;
         membership = null;
         provenHeight = 0;
+        fetching = null;
         agents.restarted();
     }
 
@@ -220,9 +227,32 @@ public final class Rosters {
     }
 
     private CompletableFuture<Commit> prove(long minHeight, long deadlineNanos) {
-        long least = Math.max(minHeight, certificates.height());
-        return queries.ask(new Question.Members(least), route(), deadlineNanos, (finding, anchor) -> {
-            if (!(finding instanceof Finding.Members(var found, var itsRecords, var summary))) return null;
+        return proveFrom(Math.max(minHeight, certificates.height()), deadlineNanos);
+    }
+
+    /// A fetch that is under way may bring all that is needed, and its answer may be large. So it is waited for, unless
+    /// it asks for a later height, which may be slow to come.
+    private CompletableFuture<Commit> proveFrom(long least, long deadlineNanos) {
+        Fetch earlier = fetching;
+        if (earlier == null || earlier.proven().isDone() || earlier.least() > least) return fetch(least, deadlineNanos);
+        var turn = new CompletableFuture<@Nullable Commit>();
+        var _ = earlier.proven().whenComplete((commit, _) -> turn.complete(commit));
+        loop.after(
+                Math.max(0, deadlineNanos - loop.nanoTime()),
+                () -> turn.completeExceptionally(new UnavailableException("no node proved the roster in time")));
+        return turn.thenCompose(commit -> commit != null && commit.height() >= least
+                ? CompletableFuture.completedFuture(commit)
+                : proveFrom(least, deadlineNanos));
+    }
+
+    private CompletableFuture<Commit> fetch(long least, long deadlineNanos) {
+        Roster known = contacts;
+        if (agents.hasNewForms()) pages = pages.following(known);
+        Question question =
+                agents.hasNewForms() ? new Question.RosterChanges(least, pages.digest()) : new Question.Members(least);
+        CompletableFuture<Commit> proven = queries.ask(question, route(), deadlineNanos, (finding, anchor) -> {
+            Finding whole = finding instanceof Finding.RosterChanges changes ? changes.appliedTo(known) : finding;
+            if (!(whole instanceof Finding.Members(var found, var itsRecords, var summary))) return null;
             long height = anchor.commit().height();
             boolean proves =
                     summary.isIn(anchor.commit()) && summary.membership().equals(found.hashWith(itsRecords));
@@ -234,6 +264,8 @@ public final class Rosters {
             adopt(found);
             return anchor.commit();
         });
+        fetching = new Fetch(least, proven);
+        return proven;
     }
 
     private void adopt(Roster proven) {

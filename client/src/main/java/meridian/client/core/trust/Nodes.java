@@ -2,6 +2,7 @@ package meridian.client.core.trust;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -83,6 +84,7 @@ public final class Nodes {
     private final Map<Peer.Node, Long> slowNanos = new HashMap<>();
     private final SequencedSet<Peer.Node> gone = new LinkedHashSet<>();
     private final Set<Peer.Node> everConnected = new HashSet<>();
+    private final Set<Peer.Node> forewarned = new HashSet<>();
     private final Map<Peer.Node, Long> heardNanos = new HashMap<>();
     private final Pool followers;
     private final Pool standbys;
@@ -234,6 +236,17 @@ public final class Nodes {
     public void heard(Peer.Node peer) {
         gone.remove(peer);
         heardNanos.put(peer, loop.nanoTime());
+    }
+
+    /// Each standby once, while the ledger runs without a member and so may soon seat one.
+    Peer.@Nullable Node likelyNewcomer() {
+        if (gone.isEmpty()
+                || Collections.disjoint(gone, members.peers)
+                || membersInTouch() < Committee.quorumOf(members.peers.size())) return null;
+        for (Peer.Node standby : standbys.peers) {
+            if (forewarned.add(standby)) return standby;
+        }
+        return null;
     }
 
     public int membersInTouch() {

@@ -202,8 +202,10 @@ final class UpgradeRun {
 
     private boolean isNewForm(Message message) {
         return switch (message) {
-            case ClientMessage.Query query -> query.question() instanceof Question.Agents;
-            case ClientMessage.Reply reply -> reply.finding() instanceof Finding.Agents;
+            case ClientMessage.Query query ->
+                query.question() instanceof Question.Agents || query.question() instanceof Question.RosterChanges;
+            case ClientMessage.Reply reply ->
+                reply.finding() instanceof Finding.Agents || reply.finding() instanceof Finding.RosterChanges;
             case FollowMessage.Manifest head -> hasNewForms(head.content());
             default -> false;
         };
