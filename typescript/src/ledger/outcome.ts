@@ -29,6 +29,7 @@ const OUTCOMES = [
   "own_account",
   "expiry_too_far",
   "payee_bank_suspended",
+  "not_a_governor",
 ] as const;
 
 export type Outcome =

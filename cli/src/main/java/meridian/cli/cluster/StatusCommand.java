@@ -46,6 +46,8 @@ public final class StatusCommand implements Subcommand {
         if (status.path("epoch").asLong() > 0)
             out.println("Height " + status.path("height") + ", epoch " + status.path("epoch"));
         if (!status.path("committee").isEmpty()) out.println("Committee: " + listed(status.path("committee")));
+        if (status.path("banks").asInt(0) > status.path("governors").asInt(0))
+            out.println("Banks: " + status.path("banks") + ", of which " + status.path("governors") + " govern");
         JsonNode stall = status.path("stalled");
         if (stall.isObject()) {
             // The other banks' nodes may well be running.

@@ -202,6 +202,7 @@ public final class Survey {
                 .put("height", top.path("height").asLong(0))
                 .put("epoch", top.path("epoch").asLong(0));
         committee().forEach(json.putArray("committee")::add);
+        for (String count : List.of("banks", "governors")) json.set(count, freshest.get(count));
         json.set("stalled", stall());
         json.putArray("alarms").addAll(alarms());
         JsonNode speed = speed();
@@ -226,7 +227,8 @@ public final class Survey {
                 pastTheNodes().orElse(freshest).path("height").asLong(0)
                         - report.path("height").asLong(0));
         for (Map.Entry<String, JsonNode> field : report.properties()) {
-            if (!List.of("name", "role", "roles", "committee").contains(field.getKey())) {
+            if (!List.of("name", "role", "roles", "committee", "banks", "governors")
+                    .contains(field.getKey())) {
                 json.set(field.getKey(), field.getValue());
             }
         }

@@ -3,14 +3,18 @@ package meridian.cli.consortium;
 import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.PublicFiles;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.cluster.ConfirmedRoster;
 import meridian.cli.csv.CsvOutput;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -86,12 +90,16 @@ public final class RosterCommand extends CommandGroup {
             description =
                     "The register of agents: which bank pays for each BIC and member id, from which settlement date.")
     void agents(@Mixin ClusterOption dir) throws IOException {
+        if (OwnGateways.areAllOf(dir.open())) {
+            printAgentsOfGateway(dir.open());
+            return;
+        }
         AgentRecords agents = OwnNodes.stateOf(dir.open()).agents();
         if (agents == null) {
             throw new CommandFailure("the register of agents begins with version " + NewForms.RULES
                     + " of the rules; see 'meridian propose rules'");
         }
-        var csv = new CsvOutput(Terminal.out(), "type", "identifier", "clearing_system", "bank", "from");
+        var csv = agentsTable();
         for (AgentEntry entry : agents.register().entries()) {
             AgentKey key = entry.key();
             boolean isDated = !entry.firstDay().equals(AgentEntry.EARLIEST);
@@ -116,6 +124,21 @@ public final class RosterCommand extends CommandGroup {
                     "Write the roster to a file, for a bank that joins or a process that can reach nobody it knows.")
     void export(@Mixin ClusterOption dir, @Parameters(paramLabel = "FILE") Path file) throws IOException {
         PublicFiles.publish(file, OwnNodes.rosterOf(dir.open()).toJson());
+    }
+
+    private static CsvOutput agentsTable() {
+        return new CsvOutput(Terminal.out(), "type", "identifier", "clearing_system", "bank", "from");
+    }
+
+    private static void printAgentsOfGateway(Cluster cluster) throws IOException {
+        byte[] register = ConfirmedRoster.firstAnswer(cluster, "/v1/agents", Duration.ofSeconds(4))
+                .orElseThrow(() -> OwnNodes.noneServes(cluster));
+        var csv = agentsTable();
+        for (var entry : Json.parse(register).path("entries")) {
+            csv.row(Stream.of("type", "identifier", "system", "bank", "first_day")
+                    .map(field -> entry.hasNonNull(field) ? entry.get(field).asString() : "")
+                    .toArray());
+        }
     }
 
     private static String spaced(List<PublicKey> keys) {

@@ -61,7 +61,7 @@ final class ContinuityRoutes {
         }
         return call.answer(
                 enacted.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure.getCause() instanceof ActRefusedException e ? refused(e) : failure)),
+                        failure instanceof ActRefusedException e ? refused(e) : failure)),
                 _ -> Response.json(200, Json.object().put("status", "enacted")));
     }
 

@@ -43,6 +43,8 @@ record StatusJson(Genesis genesis) {
                 .put("operations", seen.follower().operationCount());
         Build.THIS.addTo(json);
         roster.committee().members().stream().map(Member::name).forEach(json.putArray("committee")::add);
+        json.put("banks", roster.banks().size())
+                .put("governors", roster.governors().size());
         ObjectNode roles = json.putObject("roles");
         roster.nodes().forEach(node -> roles.put(node.name(), Json.nameOf(roster.roleOf(node))));
         putStall(json, Stall.diagnose(seen));

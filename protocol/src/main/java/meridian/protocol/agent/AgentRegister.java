@@ -33,8 +33,8 @@ public final class AgentRegister implements Writable {
     /// Of all entries together, so that a snapshot's manifest still fits in a message.
     public static final int MAX_BYTES = 2 << 20;
 
-    private static final int SPARE_ENTRIES = 4096;
-    private static final int SPARE_BYTES = 256 << 10;
+    private static final int SPARE_ENTRIES = 2 * Roster.MAX_BANKS;
+    private static final int SPARE_BYTES = 144 * Roster.MAX_BANKS;
 
     public static final AgentRegister EMPTY = new AgentRegister(List.of());
 

@@ -39,7 +39,9 @@ public enum Outcome {
     /// A hold would last longer than the ledger allows.
     EXPIRY_TOO_FAR,
     /// The consortium has suspended the payee's bank, which could not return the money. From version 3 of the rules.
-    PAYEE_BANK_SUSPENDED;
+    PAYEE_BANK_SUSPENDED,
+    /// A participant approved funding, or voted to close the day. From version 3 of the rules.
+    NOT_A_GOVERNOR;
 
     private static final Outcome[] BY_CODE = values();
 

@@ -25,6 +25,9 @@ public final class EpochChain {
     /// Room for a file with that many, of seven seats each.
     public static final int MAX_FILE_BYTES = 128 << 20;
 
+    /// A page takes no further restart once those in it have this many bytes.
+    private static final int PAGE_BYTES = 1 << 20;
+
     /// The most handovers in one message.
     public static final int PAGE = 256;
 
@@ -102,10 +105,16 @@ public final class EpochChain {
         return handovers.subList(position(epoch), handovers.size());
     }
 
-    /// The first [#PAGE] of those.
+    /// The first [#PAGE] of those, or fewer where restarts, each with a whole roster, would not fit in a message.
     public List<Handover> pageFrom(long epoch) {
         List<Handover> lacking = handoversFrom(epoch);
-        return lacking.subList(0, Math.min(PAGE, lacking.size()));
+        int count = 0;
+        for (long bytes = 0; count < Math.min(PAGE, lacking.size()); count++) {
+            if (!(lacking.get(count) instanceof Handover.Restarted restarted)) continue;
+            if (bytes > PAGE_BYTES && restarted.step() == 0) break;
+            bytes += restarted.encoded().length;
+        }
+        return lacking.subList(0, count);
     }
 
     /// Whether a ceremony has ended this epoch or a later one.

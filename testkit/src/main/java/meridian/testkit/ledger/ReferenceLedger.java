@@ -182,9 +182,15 @@ public final class ReferenceLedger {
             case Operation.AccountChange change -> change(change.kind(), change.account());
             case Operation.Hold hold -> hold(hold, timeMs);
             case Operation.HoldDecision decision -> decide(decision, timeMs);
+            case Operation.Funding funding
+            when !roster.bank(bank).governs()
+                    && (funding.kind() == Kind.APPROVE_ISSUE || funding.kind() == Kind.APPROVE_REDEEM) ->
+                Outcome.NOT_A_GOVERNOR;
             case Operation.Funding funding -> fund(bank, funding, timeMs);
             case Operation.CloseDay close ->
-                orElse(when(close.day() != day, Outcome.WRONG_DAY), () -> closers.add(bank));
+                !roster.bank(bank).governs()
+                        ? Outcome.NOT_A_GOVERNOR
+                        : orElse(when(close.day() != day, Outcome.WRONG_DAY), () -> closers.add(bank));
         };
     }
 

@@ -1,6 +1,7 @@
 package meridian.testkit.ledger;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
@@ -89,9 +91,21 @@ public final class Workbench {
             OpeningBalances balances,
             Parameters parameters,
             Parallel parallel) {
+        this(rulesVersion, seed, Collections.nCopies(bankCount, Charter.EQUAL), balances, parameters, parallel);
+    }
+
+    /// With one founder for each charter.
+    public Workbench(
+            int rulesVersion,
+            long seed,
+            List<Charter> charters,
+            OpeningBalances balances,
+            Parameters parameters,
+            Parallel parallel) {
+        int bankCount = charters.size();
         random = new SplittableRandom(seed);
         var founders = IntStream.range(0, bankCount)
-                .mapToObj(_ -> newBank().description().bank())
+                .mapToObj(i -> newBank().description().bank().with(charters.get(i)))
                 .toList();
         genesis = new Genesis(rulesVersion, "EUR", 2, balances.state(), parameters, founders);
         committees.add(genesis.roster().committee());
@@ -328,9 +342,15 @@ public final class Workbench {
         return new Certificate<>(statement, signatures);
     }
 
+    /// That of any bank, with a vote or not.
+    public Approval approvalOf(int bank, Signable subject) {
+        return approvalOf(banks.get(bank), subject);
+    }
+
     private List<Approval> approvalsOf(Signable subject) {
         return banks.subList(0, ledger.roster().banks().size()).stream()
                 .filter(bank -> !ledger.roster().requireBank(bank.name()).suspended())
+                .filter(bank -> ledger.roster().requireBank(bank.name()).governs())
                 .map(bank -> approvalOf(bank, subject))
                 .toList();
     }

@@ -21,6 +21,7 @@ import meridian.protocol.crypto.Merkle;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.MisbehaviourFile;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -36,7 +37,9 @@ import meridian.protocol.proof.OperationProof;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Parameters;
+import meridian.protocol.roster.Quotas;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
@@ -56,15 +59,40 @@ final class Vectors {
     private static final AccountId BOB = new AccountId(1, 2);
     private static final Reference REFERENCE = new Reference("c0ffee");
 
-    private final Workbench bench =
-            new Workbench(1, 7, OpeningBalances.generated(7, 700, 10_000), Parameters.defaults(), Parallel.ONE_THREAD);
+    private final Workbench bench;
     private final Map<String, ObjectNode> files = new TreeMap<>();
     private final List<Handover> handovers = new ArrayList<>();
     private int ids;
 
+    private Vectors(List<Charter> charters) {
+        var balances = OpeningBalances.generated(charters.size(), 100L * charters.size(), 10_000);
+        bench = new Workbench(Genesis.LATEST_RULES, 1, charters, balances, Parameters.defaults(), Parallel.ONE_THREAD);
+    }
+
+    /// Those of a ledger with seven governors and five participants, by path.
+    static Map<String, byte[]> withParticipants() {
+        var quotas = new Quotas(1_000_000, 5, 86_400_000);
+        var vectors = new Vectors(IntStream.range(0, 12)
+                .mapToObj(i -> Charter.asked(i < 7, i % 7 == 0 ? quotas : null))
+                .toList());
+        vectors.run("participant-pays", 8, new Operation.Transfer(vectors.id(), new AccountId(8, 1), BOB, 1));
+        vectors.run("participant-has-no-vote", 8, new Operation.CloseDay(vectors.id(), 1));
+        Restart restart = vectors.bench.restart();
+        List<Approval> five = restart.approvals().subList(0, 5);
+        vectors.handovers.addAll(new Restart(restart.order(), restart.banks(), five).handovers());
+        vectors.run("after-restart", 0, new Operation.Transfer(vectors.id(), ALICE, BOB, 1));
+        vectors.forgeRestart(
+                "restart-by-participants",
+                restart,
+                IntStream.range(3, 12)
+                        .mapToObj(bank -> vectors.bench.approvalOf(bank, restart.order()))
+                        .toList());
+        return vectors.byPath();
+    }
+
     /// By their paths in the folder of vectors.
     static Map<String, byte[]> all() {
-        var vectors = new Vectors();
+        var vectors = new Vectors(Collections.nCopies(7, Charter.EQUAL));
         vectors.operations();
         vectors.balances();
         vectors.laterCertificates();
@@ -74,8 +102,12 @@ final class Vectors {
         vectors.earlyBalances();
         vectors.settledFork();
         vectors.resizes();
-        var all = new TreeMap<>(Map.of("genesis.json", vectors.bench.genesis().toJson()));
-        vectors.files.forEach((name, json) -> all.put(name + ".json", Json.toBytes(json)));
+        return vectors.byPath();
+    }
+
+    private Map<String, byte[]> byPath() {
+        var all = new TreeMap<>(Map.of("genesis.json", bench.genesis().toJson()));
+        files.forEach((name, json) -> all.put(name + ".json", Json.toBytes(json)));
         return all;
     }
 

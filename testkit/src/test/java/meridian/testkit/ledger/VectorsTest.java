@@ -29,7 +29,8 @@ import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
-/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of resized committees again.
+/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of `resized` and
+/// `participants` again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
     private static final Path SECOND_FOLDER = FOLDER.resolve("2");
@@ -43,9 +44,7 @@ class VectorsTest {
         if (Boolean.getBoolean("meridian.writeVectors")) {
             for (var vector : fresh.entrySet()) {
                 if (!vector.getKey().matches("genesis.json|.*/(grown|shrunk).*")) continue;
-                Path file = RESIZED_FOLDER.resolve(vector.getKey());
-                Files.createDirectories(file.getParent());
-                Files.write(file, vector.getValue());
+                write(RESIZED_FOLDER.resolve(vector.getKey()), vector.getValue());
             }
         }
         assertVerdicts(new TreeMap<>(fresh));
@@ -53,6 +52,22 @@ class VectorsTest {
         assertVerdicts(storedIn(SECOND_FOLDER));
         assertVerdicts(storedIn(THIRD_FOLDER));
         assertVerdicts(storedIn(RESIZED_FOLDER));
+    }
+
+    @Test
+    void onlyGovernorsCountInTheFilesOfALedgerWithParticipants() throws IOException {
+        Path folder = FOLDER.resolve("participants");
+        Map<String, byte[]> fresh = Vectors.withParticipants();
+        if (Boolean.getBoolean("meridian.writeVectors")) {
+            for (var vector : fresh.entrySet()) write(folder.resolve(vector.getKey()), vector.getValue());
+        }
+        assertVerdicts(new TreeMap<>(fresh));
+        assertVerdicts(storedIn(folder));
+    }
+
+    private static void write(Path path, byte[] bytes) throws IOException {
+        Files.createDirectories(path.getParent());
+        Files.write(path, bytes);
     }
 
     private static NavigableMap<String, byte[]> storedIn(Path folder) throws IOException {

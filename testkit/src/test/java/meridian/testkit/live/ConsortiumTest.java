@@ -68,6 +68,47 @@ class ConsortiumTest {
                 .contains("985.50"));
     }
 
+    @Test
+    void aParticipantJoinsPaysAndChangesItsKeysWithOnlyAGatewayAndNoRestartWaitsForIt() throws Exception {
+        found();
+        Path applicants = Files.createDirectory(root.resolve("applicants"));
+        for (String bank : List.of("Ash", "Yew")) {
+            banks.add(bank);
+            run(bank, "genesis describe --bank " + bank);
+            Files.copy(root.resolve(bank, bank + ".bank.json"), applicants.resolve(bank + ".bank.json"));
+        }
+        Path proposal = root.resolve("applicants.json");
+        run("Alder", "propose admit --out", proposal, applicants);
+        FOUNDERS.forEach(bank -> run(bank, "approve", proposal));
+        assertTrue(Launcher.run("enact", proposal, "--dir", root.resolve("Alder"))
+                .succeeded()
+                .contains("approved by 3 banks"));
+        run("Alder", "enact", proposal);
+        join("Ash");
+
+        run("Ash", "account open Ash-1");
+        run("Alder", "pay Alder-1 Ash-1 2.00");
+        for (String kind : List.of("payment", "gateway", "governance")) run("Ash", "bank rotate-key " + kind);
+        Launcher.run("bank", "revoke-key", "11".repeat(32), "--dir", root.resolve("Ash"))
+                .failedWith("no payment, gateway or treasury key of Ash");
+        run("Ash", "bank rotate-key treasury --out", root.resolve("own.json"));
+        run("Ash", "enact", root.resolve("own.json"));
+        for (String list : List.of("banks", "nodes", "agents", "parameters")) run("Ash", "roster " + list);
+        run("Ash", "pay Ash-1 Elm-1 0.50");
+
+        for (String bank : List.of("Cedar", "Elm")) wipe(bank);
+        FOUNDERS.parallelStream()
+                .forEach(bank -> run(bank, "restart report --highest-seen 0 --out", root.resolve(bank)));
+        Path plan = root.resolve("restart.json");
+        run("Alder", "restart plan --out=" + plan, published(FOUNDERS, ".report.json"));
+        for (int round = 1; round <= 3; round++) FOUNDERS.forEach(bank -> run(bank, "restart sign", plan));
+        FOUNDERS.forEach(bank -> run(bank, "restart finish", plan));
+        eventually("Ash pays again", () -> exitCode("Ash", "pay Ash-1 Elm-1 0.25 --id " + new UUID(1, 1)) == 0);
+        assertTrue(Launcher.run("balance", "Ash-1", "--dir", root.resolve("Ash"))
+                .succeeded()
+                .contains("1.25"));
+    }
+
     @AfterEach
     void stop() throws Exception {
         for (String bank : banks) {
@@ -105,14 +146,18 @@ class ConsortiumTest {
         run("Cedar", "approve", proposal);
         run("Alder", "enact", proposal);
         Launcher.run("enact", proposal, "--dir", root.resolve("Alder")).failedWith("already taken effect");
+        join("Oak");
+    }
+
+    private void join(String bank) {
         run("Alder", "roster export", root.resolve("roster.json"));
         run(
-                "Oak",
-                "genesis join --gateway-port " + (portOf("Oak") + 2),
+                bank,
+                "genesis join --gateway-port " + (portOf(bank) + 2),
                 "--genesis=" + root.resolve("Alder/genesis.json"),
                 "--opening-balances=" + root.resolve("Alder/opening.balances"),
                 "--roster=" + root.resolve("roster.json"));
-        run("Oak", "up");
+        run(bank, "up");
     }
 
     /// Cedar's node is down and empty, so Cedar signs on the word of f+1 banks that replayed the plan.

@@ -52,6 +52,7 @@ final class Approvals {
     }
 
     Outcome add(int bank, Operation.Funding approval, Law law) {
+        if (!law.governs(bank)) return Outcome.NOT_A_GOVERNOR;
         Consent consent = approval.consent();
         long expiresMs = Math.min(law.after(LIFE_MS), consent == null ? Long.MAX_VALUE : consent.expiresMs());
         if (expiresMs < law.timeMs()) return Outcome.DEADLINE_PASSED;
@@ -71,6 +72,7 @@ final class Approvals {
 
     void useUp(Operation.Funding settlement, Law law) {
         Hash terms = termsOf(settlement);
+        // Not only governors: one that has lost its vote may get it back.
         for (Bank bank : law.roster().banks()) {
             if (!bank.suspended() && hasApproved(bank.index(), terms, law))
                 unused.remove(keyOf(bank.index(), terms, law));
@@ -90,7 +92,7 @@ final class Approvals {
         if (!law.roster().hasBank(approval.account().bank())) return Outcome.UNKNOWN_ACCOUNT;
         Consent consent = approval.consent();
         PublicKey key = law.roster().bank(bank).treasuryKey();
-        if (consent == null || key == null || !law.roster().bank(bank).governs()) return Outcome.NOT_SIGNED;
+        if (consent == null || key == null) return Outcome.NOT_SIGNED;
         if (!allowances.takeSignatureCheck(bank, law)) return Outcome.QUOTA_EXCEEDED;
         Consent.Terms terms = approval.terms(law.roster(), consent.expiresMs());
         return law.domain().verify(key, terms, consent.signature()) ? Outcome.APPLIED : Outcome.NOT_SIGNED;

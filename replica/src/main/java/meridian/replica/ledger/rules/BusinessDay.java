@@ -22,7 +22,8 @@ final class BusinessDay {
     }
 
     /// Naming the day keeps a late vote from counting towards the next one.
-    Outcome vote(int bank, long votedDay) {
+    Outcome vote(int bank, long votedDay, Law law) {
+        if (!law.governs(bank)) return Outcome.NOT_A_GOVERNOR;
         if (votedDay != day) return Outcome.WRONG_DAY;
         banks.set(bank, banks.get(bank).withVote(day));
         return Outcome.APPLIED;

@@ -25,6 +25,10 @@ public record Law(int version, boolean guardsMoney, Roster roster, SigningDomain
                 && roster.bank(AccountId.bankOf(accountKey)).suspended();
     }
 
+    boolean governs(int bank) {
+        return roster.bank(bank).governs();
+    }
+
     long get(Parameter parameter) {
         return roster.parameters().get(parameter);
     }

@@ -174,7 +174,7 @@ public final class Rules {
             case VOID_HOLD -> holds.decide(operation, false, timeMs);
             case APPROVE_ISSUE, APPROVE_REDEEM, ISSUE, REDEEM ->
                 funding.apply(operation.bank(), (Operation.Funding) operation.operation(), law);
-            case CLOSE_DAY -> businessDay.vote(operation.bank(), operation.amount());
+            case CLOSE_DAY -> businessDay.vote(operation.bank(), operation.amount(), law);
         };
     }
 }

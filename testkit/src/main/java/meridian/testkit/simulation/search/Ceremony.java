@@ -76,9 +76,12 @@ public final class Ceremony {
     /// drops a block that only a lost member had signed, since the checker cannot take a block back. Nor can it if
     /// old blocks went with the disks, since a gateway may need them to open.
     public boolean hold() {
-        consortium.banks().forEach(bank -> bank.gateways().forEach(Host::kill));
+        // Participants stay silent, and their gateways go on running.
+        consortium.banks().stream()
+                .filter(bank -> roster.bank(bank.index()).governs())
+                .forEach(bank -> bank.gateways().forEach(Host::kill));
         List<Report.Signed> reports = new ArrayList<>();
-        for (Bank bank : roster.banks()) {
+        for (Bank bank : roster.governors()) {
             Report.Signed report = report(bank);
             // The plan refuses a suspended bank's word, and names it so that it can be left out.
             if (!bank.suspended()) reports.add(report);
@@ -116,7 +119,8 @@ public final class Ceremony {
 
     /// Some banks may not sign, and their nodes then hear of the restart with no mark.
     private void abstain(Plan plan) {
-        var banks = roster.banks().stream().filter(bank -> !bank.suspended()).toList();
+        var banks =
+                roster.governors().stream().filter(bank -> !bank.suspended()).toList();
         var signers = banks.stream()
                 .skip(nowMillis % (banks.size() - Approval.needed(roster) + 1))
                 .map(Bank::index)
@@ -189,7 +193,7 @@ public final class Ceremony {
 
     /// Returns the blocks that the restart adds to this node's chain.
     private List<Block> finish(SimNode node, Plan plan) {
-        var approvals = roster.banks().stream()
+        var approvals = roster.governors().stream()
                 .filter(bank -> !bank.suspended())
                 .map(bank -> approval(plan.order(), bank))
                 .toList();

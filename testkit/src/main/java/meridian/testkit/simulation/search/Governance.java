@@ -9,6 +9,7 @@ import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.Bytes;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
@@ -79,7 +80,8 @@ final class Governance {
         propose(stage, new Change.AdmitBank(stage.upkeep.newcomer()));
     }
 
-    /// The banks that must approve do, and one node that may be in any state is asked to have it ordered.
+    /// The banks that must approve do, and one node that may be in any state is asked to have it ordered. A
+    /// participant asks its gateway.
     static void propose(Stage stage, Change change) {
         Consortium consortium = stage.consortium;
         long ledgerMillis =
@@ -87,14 +89,21 @@ final class Governance {
         var proposal = new Proposal(stage.dice.nextLong(Long.MAX_VALUE), ledgerMillis + LIFE.toMillis(), change);
         SimNode node = stage.anyNode();
         if (!node.isUp()) return;
-        var _ = node.replica()
-                .membership()
-                .submit(consortium.approved(proposal, approversOf(change, consortium.roster())));
+        List<Bank> approvers = approversOf(change, consortium.roster());
+        Bytes act = consortium.approved(proposal, approvers);
+        if (approvers.getFirst().governs()) {
+            var _ = node.replica().membership().submit(act);
+            return;
+        }
+        for (SimBank bank : consortium.banks()) {
+            if (bank.index() != approvers.getFirst().index() || !bank.gateway().isUp()) continue;
+            var _ = bank.gateway().core().enact(act, LIFE);
+        }
     }
 
     private static List<Bank> approversOf(Change change, Roster roster) {
         if (change instanceof Change.OfOwnKey own) return List.of(roster.requireBank(own.bank()));
-        return roster.banks().stream().filter(bank -> !bank.suspended()).toList();
+        return roster.governors().stream().filter(bank -> !bank.suspended()).toList();
     }
 
     private static ProvenKey newKey(Stage stage, String holder) {

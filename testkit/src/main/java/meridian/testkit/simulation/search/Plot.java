@@ -15,7 +15,8 @@ public enum Plot {
     OPENINGS,
     FORKS,
     UPGRADE,
-    SEATS;
+    SEATS,
+    PARTICIPANTS;
 
     /// Runs a seed to its end.
     ///
@@ -52,6 +53,10 @@ public enum Plot {
             }
             case SEATS -> {
                 var run = new SeatsRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case PARTICIPANTS -> {
+                var run = new ParticipantsRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OUTAGE -> {
