@@ -61,8 +61,9 @@ class ExecutionTest {
                 }
             }
         }
-        // The traffic never repeats an id, which is what the one outcome left takes.
-        assertEquals(EnumSet.complementOf(EnumSet.of(Outcome.HOLD_EXISTS)), seen);
+        // The traffic never repeats an id, and all its banks govern. The simulator's plot `participants`
+        // compares the refusal of a participant's vote with the model.
+        assertEquals(EnumSet.complementOf(EnumSet.of(Outcome.HOLD_EXISTS, Outcome.NOT_A_GOVERNOR)), seen);
     }
 
     @Test

@@ -52,7 +52,6 @@ final class Approvals {
     }
 
     Outcome add(int bank, Operation.Funding approval, Law law) {
-        if (!law.governs(bank)) return Outcome.NOT_A_GOVERNOR;
         Consent consent = approval.consent();
         long expiresMs = Math.min(law.after(LIFE_MS), consent == null ? Long.MAX_VALUE : consent.expiresMs());
         if (expiresMs < law.timeMs()) return Outcome.DEADLINE_PASSED;

@@ -38,6 +38,7 @@ final class Funding {
 
     /// Approves, issues or redeems. A decline uses up neither the reference nor the approvals.
     Outcome apply(int bank, Operation.Funding funding, Law law) {
+        if (funding.kind().isApproval() && !law.governs(bank)) return Outcome.NOT_A_GOVERNOR;
         if (funding.amount() <= 0) return Outcome.INVALID_AMOUNT;
         byte[] reference = Arrays.copyOf(funding.reference().encoded(), SETTLEMENT_BYTES);
         if (settled.contains(reference)) return Outcome.REFERENCE_USED;
