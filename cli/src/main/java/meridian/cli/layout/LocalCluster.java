@@ -20,7 +20,7 @@ public final class LocalCluster {
     private static final int CORES_PER_GATEWAY = 8;
     private static final int MAX_DEFAULT_GATEWAYS = 4;
 
-    /// Each bank keeps about fifteen files open, and some systems allow a process 4,096.
+    /// So many fit in the heap that a gateway process gets on a shared host.
     private static final int MAX_DEFAULT_BANKS_PER_GATEWAY = 250;
 
     @Mixin
