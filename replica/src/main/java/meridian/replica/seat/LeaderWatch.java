@@ -174,7 +174,9 @@ final class LeaderWatch {
         advance();
         Descent descent = link.header().descent();
         if (descent.proposer() != turn.leader() || isLeader()) return;
-        if (link.header().batches().isEmpty()) return;
+        // An epoch's first block may have waited here for the handover, while the beats went to the last epoch.
+        boolean mayBeAhead = view == 1 && link.height() == seat.committee().firstHeight();
+        if (link.header().batches().isEmpty() || mayBeAhead) return;
         node.silence().busy(turn.leader(), link.proposedNanos());
         awaitSilence();
     }
