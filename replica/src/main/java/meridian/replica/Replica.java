@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import meridian.protocol.act.Enactment;
 import meridian.protocol.chain.Block;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
@@ -189,8 +190,12 @@ public final class Replica implements Part {
         }
 
         private static long countEnacted(ExecutedBlock block) {
+            // Only one act of a block can make swaps, and it may list several.
             return block.membership().enactments().stream()
                     .filter(enactment -> enactment.at().height() == block.height())
+                    .map(enactment ->
+                            enactment.deed() instanceof Enactment.Swapped ? Enactment.Swapped.class : enactment)
+                    .distinct()
                     .count();
         }
 

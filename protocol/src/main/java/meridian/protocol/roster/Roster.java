@@ -43,8 +43,8 @@ public final class Roster implements Writable {
     private final List<Node> nodes;
     private final Committee committee;
     private final Parameters parameters;
-    private final Map<String, Bank> banksByName = new HashMap<>();
-    private final Map<String, Node> nodesByName = new HashMap<>();
+    private final Map<String, Bank> banksByName;
+    private final Map<String, Node> nodesByName;
 
     public Roster(List<Bank> banks, List<Node> nodes, Committee committee, Parameters parameters) {
         requireRoomFor(banks.size());
@@ -62,9 +62,30 @@ public final class Roster implements Writable {
                 Quotas.USUAL_BYTES);
         allAccounts = sum(Parameter.NEW_ACCOUNTS, Quotas::accounts);
         allHolds = sum(Parameter.OPEN_HOLDS, Quotas::holds);
+        banksByName = new HashMap<>();
+        nodesByName = new HashMap<>();
         banks.forEach(this::index);
         nodes.forEach(this::index);
         requireOneOwnerForEachKey();
+        requireANodeForEachSeat();
+    }
+
+    /// With a thousand banks the indexes take milliseconds to build, and every bank waits for a swap.
+    private Roster(Roster same, Committee next) {
+        banks = same.banks;
+        governors = same.governors;
+        equalShare = same.equalShare;
+        allAccounts = same.allAccounts;
+        allHolds = same.allHolds;
+        nodes = same.nodes;
+        parameters = same.parameters;
+        banksByName = same.banksByName;
+        nodesByName = same.nodesByName;
+        committee = next;
+        requireANodeForEachSeat();
+    }
+
+    private void requireANodeForEachSeat() {
         for (Member member : committee.members()) {
             Node node = node(member.name());
             require(node != null && member.equals(memberFor(node)), member.name() + " holds a seat");
@@ -237,6 +258,7 @@ public final class Roster implements Writable {
 
     /// Replaces or adds nodes, and changes the committee in the same step.
     public Roster with(List<Node> replacements, Committee next) {
+        if (replacements.stream().allMatch(node -> node.equals(node(node.name())))) return new Roster(this, next);
         var changed = new LinkedHashMap<String, Node>();
         Stream.concat(nodes.stream(), replacements.stream()).forEach(node -> changed.put(node.name(), node));
         return new Roster(banks, List.copyOf(changed.values()), next, parameters);
