@@ -19,6 +19,7 @@ import meridian.cli.Progress;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.Writer;
+import meridian.replica.storage.SnapshotStore;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.SecretFiles;
@@ -154,17 +155,23 @@ record Backup(
                     .filter(name -> !isDraft(part, name))
                     .sorted()
                     .toList();
-            return part.equals("snapshots") && !names.isEmpty() ? List.of(names.getLast()) : names;
+            return part.equals(SnapshotStore.FOLDER) ? newestSnapshotAmong(names) : names;
         }
+    }
+
+    private static List<String> newestSnapshotAmong(List<String> files) {
+        String folder = SnapshotStore.FOLDER + "/";
+        List<String> names =
+                files.stream().map(file -> file.substring(folder.length())).toList();
+        return SnapshotStore.newestAmong(names).stream().map(folder::concat).toList();
     }
 
     /// Whether the file is still being prepared, and is of no use under its present name.
     private static boolean isDraft(String part, String file) {
         return switch (part) {
-            case "snapshots" -> !file.startsWith("snapshots/state-");
             case SEALED -> !file.endsWith(".seg");
             case SEALED_INDEX -> !file.endsWith(".page");
-            case "evidence", "" -> false;
+            case SnapshotStore.FOLDER, "evidence", "" -> false;
             default -> !file.endsWith(".log");
         };
     }

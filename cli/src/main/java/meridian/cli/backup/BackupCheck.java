@@ -94,10 +94,7 @@ final class BackupCheck {
     }
 
     private String examine(Follower follower, BlockStore store, Commit reached) {
-        long snapshots = backup.files().stream()
-                .filter(file -> file.startsWith("snapshots/"))
-                .count();
-        MalformedException.require(follower.snapshots().offers().size() == snapshots, "its snapshot is damaged");
+        MalformedException.require(!follower.snapshots().hasMetDamage(), "its snapshot is damaged");
         readEveryBlock(store, store.log().ranges());
         follower.archive().checkLocalSegments();
         store.publish();

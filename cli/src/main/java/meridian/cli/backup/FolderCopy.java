@@ -1,6 +1,7 @@
 package meridian.cli.backup;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -75,7 +76,11 @@ final class FolderCopy {
         if (isSame(copy, source, changed)) return false;
         Files.deleteIfExists(copy);
         if (earlier == null || !isSame(earlier.resolve(file), source, changed) || !link(copy, earlier.resolve(file))) {
-            DurableFiles.copy(source, copy);
+            // The node cuts a file down after deleting it, unless it is locked.
+            try (var held = FileChannel.open(source);
+                    var _ = held.lock(0, Long.MAX_VALUE, true)) {
+                DurableFiles.copy(source, copy);
+            }
             Files.setLastModifiedTime(copy, changed);
         }
         files.add(file);

@@ -63,6 +63,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void discard(String name) {
+        files.attempt("delete", path.resolve(name), () -> SlowDeletion.delete(path.resolve(name)));
+    }
+
+    @Override
     public void rename(String from, String to) {
         files.attempt(
                 "rename", path.resolve(from), () -> Files.move(path.resolve(from), path.resolve(to), ATOMIC_MOVE));

@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.FollowMessage.Pledge;
-import meridian.protocol.message.FollowMessage.SnapshotOffer;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.replica.archive.ArchiveStatus;
@@ -165,7 +164,6 @@ final class Keeper {
     }
 
     private long oldestSnapshotHeight() {
-        List<SnapshotOffer> snapshots = context.follower().snapshots().offers();
-        return snapshots.isEmpty() ? 0 : snapshots.getFirst().height();
+        return context.follower().snapshots().oldestHeight();
     }
 }

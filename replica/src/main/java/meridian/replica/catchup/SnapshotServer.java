@@ -9,8 +9,8 @@ import meridian.protocol.message.FollowMessage.NoSnapshot;
 import meridian.protocol.message.FollowMessage.WantChunk;
 import meridian.protocol.message.FollowMessage.WantManifest;
 import meridian.protocol.wire.Bytes;
-import meridian.replica.storage.SnapshotFile;
 import meridian.replica.storage.SnapshotStore;
+import meridian.replica.storage.StoredState;
 
 /// Serves snapshots from their files, so a transfer never touches execution. On the snapshot loop.
 final class SnapshotServer {
@@ -30,7 +30,7 @@ final class SnapshotServer {
             return;
         }
         submit(from, () -> {
-            var head = serve(from, request.height()).map(SnapshotFile::manifest);
+            var head = serve(from, request.height()).map(StoredState::head);
             if (head.isEmpty()
                     || context.follower().epochs().isTrusted(head.get().anchor())) reply(from, request.height(), head);
             else replyFromRestart(from, head.get());
@@ -40,13 +40,13 @@ final class SnapshotServer {
 
     void onRequest(Peer.Node from, WantChunk request) {
         submit(from, () -> {
-            Optional<byte[]> bytes = serve(from, request.height()).flatMap(file -> file.chunk(request.index()));
+            Optional<byte[]> bytes = serve(from, request.height()).flatMap(state -> state.chunk(request.index()));
             reply(from, request.height(), bytes.map(b -> new Chunk(request.height(), request.index(), new Bytes(b))));
             return bytes.map(b -> b.length).orElse(0);
         });
     }
 
-    private Optional<SnapshotFile> serve(Peer.Node to, long height) {
+    private Optional<StoredState> serve(Peer.Node to, long height) {
         return store.serve(height, to, context.mayHoldSeat(to));
     }
 

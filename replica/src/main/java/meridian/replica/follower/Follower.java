@@ -89,7 +89,7 @@ public final class Follower implements Part {
         blocks = new BlockStore(platform, settings.storage(), this::onDurable);
         departure = new Departure(platform, blocks);
         archive = new Archive(platform, blocks);
-        snapshots = new SnapshotStore(platform, head -> Work.of(manifestIn(head)));
+        snapshots = new SnapshotStore(platform, this::manifestIn, Work::of);
         pipeline = new Pipeline(this, new Snapshotter(platform, this), listeners);
         atGenesis = () -> {
             OpeningBalances balances = opening.get();

@@ -159,7 +159,7 @@ public final class SkippedAudit implements FollowerListener {
         snapshots.loop().post(() -> {
             long stateBytes = snapshots
                     .newest()
-                    .map(file -> follower.manifestIn(file.manifest()).stateBytes())
+                    .map(state -> state.manifest().stateBytes())
                     .orElse(0L);
             loop().post(() -> load(stateBytes));
         });

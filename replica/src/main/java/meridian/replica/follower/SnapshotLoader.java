@@ -1,25 +1,28 @@
 package meridian.replica.follower;
 
 import static java.lang.System.Logger.Level.WARNING;
-import static meridian.protocol.wire.MalformedException.require;
+import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.ledger.Ledger;
-import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.ledger.StateAssembler;
 import meridian.replica.port.Platform;
-import meridian.replica.storage.SnapshotFile;
 import meridian.replica.storage.SnapshotStore;
+import meridian.replica.storage.StoredState;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the newest snapshot that passes its checks into a ledger, on the snapshot loop. It works in short steps, so a
 /// state transfer can run meanwhile, and starts over if that brings a newer snapshot.
 final class SnapshotLoader {
     private static final System.Logger LOG = System.getLogger(SnapshotLoader.class.getName());
-    private static final int CHUNKS_AT_ONCE = 64;
+    private static final int CHUNKS_AT_ONCE = 1024;
+    /// One thread reads and patches so many neighbours together.
+    private static final int CHUNKS_IN_A_RUN = 16;
 
     /// A state from which to replay the stored blocks.
     ///
@@ -27,12 +30,19 @@ final class SnapshotLoader {
     record Base(
             Ledger ledger, long height, long work, @Nullable Anchor anchor) {}
 
-    private record Load(SnapshotFile file, Manifest manifest, StateAssembler assembler) {
-        boolean accept(int index) {
-            return assembler.has(index)
-                    || file.chunk(index)
-                            .filter(bytes -> assembler.accept(index, bytes))
-                            .isPresent();
+    private record Load(StoredState state, StateAssembler assembler) {
+        OptionalInt firstMissing(int from, int to) {
+            return IntStream.range(from, to)
+                    .filter(index -> !assembler.has(index))
+                    .findFirst();
+        }
+
+        void read(int from, int to) {
+            int index = firstMissing(from, to).orElse(to);
+            for (byte[] chunk : state.chunks(index, to - index)) {
+                if (!assembler.has(index) && !assembler.accept(index, chunk)) return;
+                index++;
+            }
         }
     }
 
@@ -56,46 +66,55 @@ final class SnapshotLoader {
     void begin(@Nullable StateAssembler assembled) {
         store.loop()
                 .post(() ->
-                        store.newest().ifPresentOrElse(file -> step(file, () -> open(file, assembled)), noSnapshot));
+                        store.newest().ifPresentOrElse(state -> step(state, () -> open(state, assembled)), noSnapshot));
     }
 
-    private void step(SnapshotFile file, Runnable work) {
-        if (store.newest().filter(file::equals).isEmpty()) {
+    private void step(StoredState state, Runnable work) {
+        if (store.newest().filter(state::equals).isEmpty()) {
             begin(null);
             return;
         }
         try {
             work.run();
         } catch (MalformedException e) {
-            LOG.log(WARNING, "dropping the snapshot of height {0,number,#}: {1}", file.height(), e.getMessage());
-            store.discard(file.height());
-            begin(null);
+            store.discard(state);
+            startOver(state, String.valueOf(e.getMessage()));
         }
     }
 
-    private void open(SnapshotFile file, @Nullable StateAssembler assembled) {
-        follower.verify(file.manifest().anchor());
-        Manifest manifest = follower.manifestIn(file.manifest());
-        var assembler =
-                assembled != null && assembled.height() == file.height() ? assembled : new StateAssembler(manifest);
-        loadFrom(new Load(file, manifest, assembler), 0);
+    private void startOver(StoredState dropped, String cause) {
+        LOG.log(WARNING, "dropping the snapshot of height {0,number,#}: {1}", dropped.height(), cause);
+        begin(null);
+    }
+
+    private void open(StoredState state, @Nullable StateAssembler assembled) {
+        follower.verify(state.head().anchor());
+        boolean isBegun = assembled != null && assembled.height() == state.height();
+        loadFrom(new Load(state, isBegun ? requireNonNull(assembled) : new StateAssembler(state.manifest())), 0);
     }
 
     private void loadFrom(Load load, int first) {
-        Manifest manifest = load.manifest();
-        int count = Math.min(CHUNKS_AT_ONCE, manifest.chunkCount() - first);
-        if (count == 0) {
+        StoredState state = load.state();
+        int end = Math.min(first + CHUNKS_AT_ONCE, state.manifest().chunkCount());
+        if (first == end) {
             Ledger ledger = load.assembler().finish(Parallel.of(platform));
             loaded.accept(new Base(
                     ledger,
-                    manifest.height(),
-                    Work.of(manifest),
-                    load.file().manifest().anchor()));
+                    state.height(),
+                    Work.of(state.manifest()),
+                    state.head().anchor()));
             return;
         }
-        var accepted = new boolean[count];
-        platform.parallel(count, i -> accepted[i] = load.accept(first + i));
-        for (boolean isRight : accepted) require(isRight, "a chunk is missing or damaged");
-        store.loop().post(() -> step(load.file(), () -> loadFrom(load, first + count)));
+        platform.parallel(Math.ceilDiv(end - first, CHUNKS_IN_A_RUN), run -> {
+            int from = first + run * CHUNKS_IN_A_RUN;
+            load.read(from, Math.min(end, from + CHUNKS_IN_A_RUN));
+        });
+        OptionalInt wrong = load.firstMissing(first, end);
+        if (wrong.isPresent()) {
+            store.discardCauseOf(state, wrong.getAsInt());
+            startOver(state, "a chunk is missing or damaged");
+        } else {
+            store.loop().post(() -> step(state, () -> loadFrom(load, end)));
+        }
     }
 }

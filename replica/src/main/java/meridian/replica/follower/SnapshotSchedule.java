@@ -11,6 +11,7 @@ import meridian.replica.timing.Timing;
 ///
 /// A snapshot is due once the [Work] has passed another multiple of a unit, which bounds a restart's replay. It is
 /// taken at the next tick of a coarse ledger clock, which bounds the share of the time that goes into snapshots.
+/// Both grow with the state for whole snapshots, and not for [those of changes][#ofChanges].
 final class SnapshotSchedule {
     /// At any rate of work above this, snapshots come no faster.
     private static final long WORK_PER_MILLI = 80;
@@ -35,6 +36,10 @@ final class SnapshotSchedule {
 
     private static final long ACCOUNTS_PER_BLOCK = 7500;
 
+    /// Changes cost what the traffic does, so a member divides its ticks into parts no longer than this.
+    private static final long MEMBERS_CHANGES_MILLIS = 2000;
+
+    private final boolean isOfChanges;
     private final long unit;
     private final long leastPart;
     private long part;
@@ -46,16 +51,25 @@ final class SnapshotSchedule {
     private long settledMillis;
 
     SnapshotSchedule(long snapshotWork, long accounts) {
-        unit = Math.max(snapshotWork, accounts / ACCOUNTS_PER_WORK);
+        this(snapshotWork, accounts, false);
+    }
+
+    private SnapshotSchedule(long snapshotWork, long accounts, boolean isOfChanges) {
+        this.isOfChanges = isOfChanges;
+        unit = isOfChanges ? snapshotWork : Math.max(snapshotWork, accounts / ACCOUNTS_PER_WORK);
         leastPart = Math.max(LEAST_PART, snapshotWork / MOST_PARTS);
         sized(accounts * AccountLeaf.CELL_BYTES);
+    }
+
+    static SnapshotSchedule ofChanges(long snapshotWork, long accounts) {
+        return new SnapshotSchedule(snapshotWork, accounts, true);
     }
 
     /// The state has this size now.
     void sized(long stateBytes) {
         long accounts = stateBytes / AccountLeaf.CELL_BYTES;
         part = Math.min(unit, Math.max(leastPart, accounts / ACCOUNTS_PER_WORK));
-        mostBlocks = Math.max(MEMBERS_LEAST_BLOCKS, accounts / ACCOUNTS_PER_BLOCK);
+        mostBlocks = Math.max(MEMBERS_LEAST_BLOCKS, isOfChanges ? 0 : accounts / ACCOUNTS_PER_BLOCK);
     }
 
     void restored(long snapshotWork, long ledgerMillis) {
@@ -69,9 +83,8 @@ final class SnapshotSchedule {
     /// @param place the node's position in the roster, by which those that skip turns skip different ones
     boolean isDue(long work, long ledgerMillis, Role role, int place, boolean catchingUp) {
         blocks++;
-        long tickMillis = tickMillis(role);
         // Wrong clocks can hold ledger time still for any length of time, and the replay must stay bounded then too.
-        boolean ticked = ledgerMillis == timeMillis || ledgerMillis / tickMillis > timeMillis / tickMillis;
+        boolean ticked = ledgerMillis == timeMillis || ticksUpTo(ledgerMillis, role) > ticksUpTo(timeMillis, role);
         if (timeMillis > 0 && ledgerMillis - timeMillis > OUTAGE_MILLIS) settledMillis = ledgerMillis + OUTAGE_MILLIS;
         if (ledgerMillis == timeMillis) settledMillis -= Timing.DEFAULT.millis(Span.BLOCK_INTERVAL);
         timeMillis = ledgerMillis;
@@ -97,6 +110,12 @@ final class SnapshotSchedule {
     void taken(long work) {
         frozenWork = work;
         blocks = 0;
+    }
+
+    private long ticksUpTo(long ledgerMillis, Role role) {
+        long tickMillis = tickMillis(role);
+        long parts = isOfChanges && role == Role.CORE ? Math.ceilDiv(tickMillis, MEMBERS_CHANGES_MILLIS) : 1;
+        return ledgerMillis / tickMillis * parts + ledgerMillis % tickMillis / Math.ceilDiv(tickMillis, parts);
     }
 
     private long unit(Role role) {

@@ -56,6 +56,7 @@ public final class Ledger {
 
     private final State state;
     private final Parallel parallel;
+    private final long loadedHeight;
     private final FeedDigests feedDigests = new FeedDigests();
     /// The blocks that are executed and not final. Each tree has a savepoint from before each of them.
     private final List<Step> ahead = new ArrayList<>();
@@ -68,6 +69,7 @@ public final class Ledger {
     Ledger(State state, Commit commit, History history, Parallel parallel) {
         this.state = state;
         this.parallel = parallel;
+        this.loadedHeight = commit.height();
         this.settled = new Position(commit, history, true, state.values(), null);
     }
 
@@ -78,6 +80,7 @@ public final class Ledger {
         MalformedException.require(
                 balances.state().equals(genesis.opening()), "the opening balances are not those of this genesis");
         RecordTree accounts = balances.toTree(genesis.roster().banks().size());
+        accounts.forgetChanges();
         var state = new State(
                 table -> table == Table.ACCOUNTS ? accounts : new RecordTree(table.recordBytes()),
                 List.of(),
@@ -261,7 +264,17 @@ public final class Ledger {
 
     /// Like [#snapshot()], with `4^chunkLevel` records to a chunk.
     public Snapshot snapshot(int chunkLevel) {
-        return new Snapshot(settled.values(), commit(), history(), summary(), chunkLevel);
+        return new Snapshot(settled.values(), commit(), history(), summary(), chunkLevel, false);
+    }
+
+    /// Like [#snapshot(int)], with patches for all that has changed since the last call, or else since [#loadedHeight].
+    public Snapshot changes(int chunkLevel) {
+        return new Snapshot(settled.values(), commit(), history(), summary(), chunkLevel, true);
+    }
+
+    /// The height of the snapshot that this was made from, or 0.
+    public long loadedHeight() {
+        return loadedHeight;
     }
 
     private Position tip() {

@@ -2,8 +2,8 @@ package meridian.replica.ledger;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.proof.BankState;
@@ -42,7 +42,7 @@ public record Manifest(
     private static final int VERSION = 1;
 
     /// A chunk's table, and its position among that table's chunks.
-    record Place(Table table, int chunk) {}
+    public record Place(Table table, int chunk) {}
 
     public long height() {
         return commit.height();
@@ -59,7 +59,10 @@ public record Manifest(
 
     /// The size of all chunks together.
     public long stateBytes() {
-        return IntStream.range(0, chunkCount()).mapToLong(this::chunkBytes).sum();
+        return Arrays.stream(Table.values())
+                .mapToLong(table ->
+                        (long) table.recordBytes() * table.rootIn(summary).leaves())
+                .sum();
     }
 
     /// Whether these are the bytes of the chunk with this index. It keeps nothing, and may run on any thread.
@@ -100,11 +103,17 @@ public record Manifest(
         return index >= 0 && index < chunkCount() && bytes.length == chunkBytes(index);
     }
 
-    Chunking chunking(Table table) {
+    public Chunking chunking(Table table) {
         return new Chunking(table.recordBytes(), table.rootIn(summary).leaves(), chunkLevel);
     }
 
-    Place placeOf(int index) {
+    public int firstChunkOf(Table table) {
+        return Arrays.stream(Table.values(), 0, table.ordinal())
+                .mapToInt(earlier -> chunking(earlier).chunks())
+                .sum();
+    }
+
+    public Place placeOf(int index) {
         int chunk = index;
         for (Table table : Table.values()) {
             int chunks = chunking(table).chunks();

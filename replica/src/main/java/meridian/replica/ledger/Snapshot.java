@@ -1,6 +1,7 @@
 package meridian.replica.ledger;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.AccountLeaf;
@@ -24,8 +25,15 @@ public final class Snapshot implements AutoCloseable {
     /// Without its chunk roots, whose list is left for the reader's thread to build.
     private final Manifest manifest;
 
-    Snapshot(State.Values state, Commit commit, History history, StateSummary summary, int chunkLevel) {
-        for (RecordTree tree : state.trees()) trees.add(tree.freeze(chunkLevel));
+    Snapshot(
+            State.Values state,
+            Commit commit,
+            History history,
+            StateSummary summary,
+            int chunkLevel,
+            boolean ofChanges) {
+        for (RecordTree tree : state.trees())
+            trees.add(ofChanges ? tree.freezeChanges(chunkLevel) : tree.freeze(chunkLevel));
         manifest = new Manifest(
                 commit, history, summary, state.rules().banks(), state.membership(), chunkLevel, List.of());
     }
@@ -34,6 +42,26 @@ public final class Snapshot implements AutoCloseable {
     public Manifest manifest() {
         return manifest.withChunkRoots(
                 trees.stream().flatMap(tree -> tree.chunkRoots().stream()).toList());
+    }
+
+    public long height() {
+        return manifest.height();
+    }
+
+    public int chunkCount() {
+        return Arrays.stream(Table.values())
+                .mapToInt(table -> manifest.chunking(table).chunks())
+                .sum();
+    }
+
+    public long stateBytes() {
+        return manifest.stateBytes();
+    }
+
+    /// Takes a chunk of [Ledger#changes] as a patch, on the thread that will close this.
+    public byte[] takePatch(int index) {
+        Manifest.Place place = manifest.placeOf(index);
+        return trees.get(place.table().ordinal()).takePatch(place.chunk());
     }
 
     public byte[] takeChunk(int index) {

@@ -21,6 +21,12 @@ public interface Disk {
     /// Removes a file if it exists. Handles that are open on it keep working.
     void delete(String name);
 
+    /// Like [#delete], for a large file on which no handle is open. Its room may come back only over some seconds, so
+    /// that no sync waits for that.
+    default void discard(String name) {
+        delete(name);
+    }
+
     /// Renames a file atomically, replacing any file called `to`. Open handles follow the file.
     void rename(String from, String to);
 

@@ -15,7 +15,7 @@ import meridian.protocol.wire.Writer;
 import meridian.replica.port.Disk;
 import org.jspecify.annotations.Nullable;
 
-/// One snapshot on disk: its manifest, then its chunks in any order, packed if that shrinks them.
+/// One whole snapshot on disk: its manifest, then its chunks in any order, packed if that shrinks them.
 /// It has no checksums of its own, since whoever reads it checks every byte against a certificate.
 public final class SnapshotFile implements AutoCloseable {
     private static final int MAGIC_AND_VERSION = 0x4d534e01;
@@ -24,7 +24,7 @@ public final class SnapshotFile implements AutoCloseable {
 
     private static final int FRAME_BYTES = 2 * Integer.BYTES;
     /// A sync after this much keeps the journal's syncs from queueing behind one huge flush.
-    private static final int SYNC_BYTES = 2 << 20;
+    static final int SYNC_BYTES = 2 << 20;
 
     private final Disk.File file;
     private final Manifest manifest;
@@ -80,6 +80,11 @@ public final class SnapshotFile implements AutoCloseable {
     public long sizeBytes() {
         scan();
         return end;
+    }
+
+    /// Unlike [#sizeBytes], it counts any frame that is cut off, and reads nothing.
+    long fileBytes() {
+        return file.size();
     }
 
     /// A chunk's bytes, unchecked, if the file has it. Several threads may read at once, while nothing is added.

@@ -50,7 +50,7 @@ final class SpareSegments {
         if (filler != null && named(READY).size() < MAX_SPARES && isFullSize(name)) {
             disk.rename(name, READY + "from-" + name);
         } else {
-            disk.delete(name);
+            disk.discard(name);
         }
     }
 

@@ -60,6 +60,16 @@ class SnapshotScheduleTest {
         }
     }
 
+    @Test
+    void withChangesTheReplayDoesNotGrowWithTheAccounts() {
+        for (int workPerBlock : new int[] {50, 92, 450, 2400}) {
+            Hour hour = anHourOf(SnapshotSchedule.ofChanges(UNIT, 15_360_000), 6, workPerBlock);
+            assertEquals(hour, anHourOf(SnapshotSchedule.ofChanges(UNIT, 100_000_000), 6, workPerBlock));
+            assertEquals(hour, anHourOf(SnapshotSchedule.ofChanges(UNIT, 1_000_000_000), 6, workPerBlock));
+            assertTrue(hour.mostBlocks() <= 667 && hour.mostBlocks() * workPerBlock <= 802_000, hour.toString());
+        }
+    }
+
     private record Hour(int snapshots, long mostBlocks) {}
 
     private static SnapshotSchedule largeLedger() {

@@ -60,6 +60,7 @@ final class Founding {
             int standbys,
             int watchers,
             int payingBanks,
+            int idleAccounts,
             Parameters parameters,
             Function<String, Location> locations,
             Dice dice) {
@@ -70,7 +71,7 @@ final class Founding {
         for (int i = 0; i < standbys; i++) plans.get(cores + i).add(plan(Role.STANDBY, i, dice));
         for (int i = 0; i < watchers; i++) plans.get(i % plans.size()).add(plan(Role.WATCHER, i, dice));
         for (List<NodePlan> nodes : plans) foundBank(nodes, dice);
-        balances = openAccounts(payingBanks);
+        balances = openAccounts(payingBanks, idleAccounts);
         for (int i = Math.max(USUAL_GOVERNORS, cores + standbys);
                 plans.size() > Roster.MAX_GOVERNORS && i < plans.size();
                 i++) secrets.set(i, secrets.get(i).asking(Charter.asked(false, null), scheme));
@@ -109,7 +110,8 @@ final class Founding {
         return bank;
     }
 
-    private OpeningBalances openAccounts(int payingBanks) {
+    private OpeningBalances openAccounts(int payingBanks, int idleAccounts) {
+        for (int i = 0; i < idleAccounts; i++) opening.put(new AccountId(0, (1L << 40) + 977L * i), (long) i);
         for (int bank = 0; bank < payingBanks; bank++) {
             opening.put(new AccountId(bank, 0), TREASURY_BALANCE);
             for (int number = 1; number <= BUSY_ACCOUNTS + STORY_ACCOUNTS; number++) {

@@ -27,6 +27,7 @@ public final class Simulation {
     private int standbys;
     private int watchers;
     private int banks = 2;
+    private int idleAccounts;
     private int sites = 1;
     private Function<String, Location> locations = _ -> Location.UNKNOWN;
     private Tuning tuning = Tuning.SMALL;
@@ -67,6 +68,12 @@ public final class Simulation {
         return this;
     }
 
+    /// Further accounts that no traffic uses, which make the state large beside what changes in it.
+    public Simulation idleAccounts(int count) {
+        idleAccounts = count;
+        return this;
+    }
+
     /// Spreads the machines over sites that are 10 ms apart each way, unless the weather says otherwise.
     public Simulation sites(int count) {
         sites = count;
@@ -93,7 +100,15 @@ public final class Simulation {
         var dice = new Dice(seed);
         var scheduler = new Scheduler();
         var founding = new Founding(
-                rulesVersion, cores, standbys, watchers, banks, tuning.parameters(), locations, dice.fork());
+                rulesVersion,
+                cores,
+                standbys,
+                watchers,
+                banks,
+                idleAccounts,
+                tuning.parameters(),
+                locations,
+                dice.fork());
         var network = new SimNetwork(scheduler, dice.fork());
         Checker checker = founding.newChecker();
         network.tap(checker);

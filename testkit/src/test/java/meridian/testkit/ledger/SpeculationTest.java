@@ -193,6 +193,8 @@ class SpeculationTest {
         /// What `eager` has executed above its final height.
         private final List<ExecutedBlock> ahead = new ArrayList<>();
         private final List<Frozen> frozen = new ArrayList<>();
+        private final PatchedCopy patched;
+        private int comparisons;
 
         Pair(Workbench bench, OpeningBalances balances, int accountsPerBank, long seed, boolean keeps) {
             this.keeps = keeps;
@@ -200,6 +202,7 @@ class SpeculationTest {
             this.accountsPerBank = accountsPerBank;
             plain = Ledger.open(bench.genesis(), Workbench.SCHEME, balances, Parallel.ONE_THREAD);
             eager = Ledger.open(bench.genesis(), Workbench.SCHEME, balances, CORES);
+            patched = new PatchedCopy(eager);
             random = new SplittableRandom(-seed);
             rivalTraffic = new RandomOperations(
                     random, BANKS, accountsPerBank, 200, () -> plain.summary().day(), bench::signed);
@@ -242,6 +245,7 @@ class SpeculationTest {
         }
 
         void compare() {
+            if (++comparisons % 4 != 0) patched.follow(eager, plain);
             assertEquals(plain.commit(), eager.commit());
             assertEquals(plain.summary(), eager.summary());
             assertEquals(plain.banks(), eager.banks());

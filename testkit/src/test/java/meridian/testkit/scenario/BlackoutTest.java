@@ -3,8 +3,6 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofSeconds;
 
 import meridian.replica.follower.FollowerSettings;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Simulation;
@@ -31,10 +29,8 @@ class BlackoutTest {
     }
 
     @Test
-    @KnownBug("waited 10000 ms")
     void alsoJustBeforeTheirNextSnapshotIsWritten() {
-        Consortium consortium = afterABlackout(12 * USUAL_WORK, 24);
-        ExpectedFailure.promise(() -> Plots.assertServes(consortium));
+        Plots.assertServes(afterABlackout(12 * USUAL_WORK, 24));
     }
 
     /// On twelve shared cores, cold members took about 5 ms to replay each small block.

@@ -128,7 +128,7 @@ public final class AccountTable {
 
     /// Returns the new amount.
     public long add(long slot, long change) {
-        byte[] page = editCell(slot);
+        byte[] page = editWord(slot, Long.BYTES);
         int cell = cellOf(slot);
         long amount = AccountLeaf.amount(page, cell) + change;
         if (amount < 0) throw new IllegalStateException("an amount would be negative or overflow");
@@ -137,7 +137,7 @@ public final class AccountTable {
     }
 
     public void setFlag(long slot, int flag, boolean set) {
-        byte[] page = editCell(slot);
+        byte[] page = editWord(slot, 0);
         int flags = set ? flags(slot) | flag : flags(slot) & ~flag;
         AccountLeaf.setAccount(page, cellOf(slot), AccountLeaf.number(page, cellOf(slot)), flags);
     }
@@ -177,8 +177,9 @@ public final class AccountTable {
         return new AccountProof.Leaf(new Bytes(tree.settledCopyOf(leaf)), tree.path(leaf));
     }
 
-    private byte[] editCell(long slot) {
-        return tree.edit(leafOf(slot), AccountLeaf.cell(0, (int) slot & (CAPACITY - 1)), CELL_BYTES);
+    /// A cell has the account's flags and number in its first word, and the amount in its second.
+    private byte[] editWord(long slot, int offset) {
+        return tree.edit(leafOf(slot), AccountLeaf.cell(0, (int) slot & (CAPACITY - 1)) + offset, Long.BYTES);
     }
 
     private boolean isCovered(long key) {

@@ -18,6 +18,7 @@ public final class FrozenTree {
     private final Chunking chunking;
     private final byte[] chunkRoots;
     private final Pages live;
+    private final ChangedWords changed;
     private final AtomicReferenceArray<@Nullable Chunk> chunks;
     /// A bit for each record that may change from now on.
     private final AtomicLongArray preserved;
@@ -39,20 +40,45 @@ public final class FrozenTree {
 
         /// The tree may be changing records during the copy, but only preserved ones, which are then put back.
         synchronized byte[] take(int chunk) {
-            if (taken || released) throw new IllegalStateException("chunk " + chunk + " is no longer kept");
-            taken = true;
+            markTaken(chunk);
             byte[] bytes = copy(chunking.firstOf(chunk), chunking.bytesIn(chunk));
             int size = chunking.recordBytes();
             for (OldRecord record : old) System.arraycopy(record.bytes(), 0, bytes, record.position() * size, size);
             old.clear();
             return bytes;
         }
+
+        /// Like [#take], for the values of some ascending words.
+        synchronized long[] takeWords(int chunk, int[] words) {
+            markTaken(chunk);
+            int size = chunking.recordBytes();
+            int perRecord = Patch.wordsIn(size);
+            byte[] page = live.page(chunking.firstOf(chunk));
+            int start = live.offset(chunking.firstOf(chunk));
+            var values = new long[words.length];
+            for (int i = 0; i < words.length; i++)
+                values[i] = Patch.valueOf(page, start + words[i] / perRecord * size, size, words[i] % perRecord);
+            for (OldRecord record : old) {
+                int found = Arrays.binarySearch(words, record.position() * perRecord);
+                for (int i = found < 0 ? ~found : found;
+                        i < words.length && words[i] / perRecord == record.position();
+                        i++) values[i] = Patch.valueOf(record.bytes(), 0, size, words[i] % perRecord);
+            }
+            old.clear();
+            return values;
+        }
+
+        private void markTaken(int chunk) {
+            if (taken || released) throw new IllegalStateException("chunk " + chunk + " is no longer kept");
+            taken = true;
+        }
     }
 
-    FrozenTree(Chunking chunking, byte[] chunkRoots, Pages live) {
+    FrozenTree(Chunking chunking, byte[] chunkRoots, Pages live, ChangedWords changed) {
         this.chunking = chunking;
         this.chunkRoots = chunkRoots;
         this.live = live;
+        this.changed = changed;
         this.chunks = new AtomicReferenceArray<>(chunking.chunks());
         this.preserved = new AtomicLongArray(Math.ceilDiv(chunking.records(), Long.SIZE));
     }
@@ -69,9 +95,21 @@ public final class FrozenTree {
         return bytes;
     }
 
+    /// Takes the chunk as a [Patch] of what had changed. Only on the thread that will [#release] it.
+    public byte[] takePatch(int chunk) {
+        int[] words = changed.in(chunking.firstOf(chunk), chunking.recordsIn(chunk));
+        return Patch.of(words, chunk(chunk).takeWords(chunk, words));
+    }
+
     /// Gives up the chunks that were not taken.
     public void release() {
+        if (!released) changed.clear();
         released = true;
+    }
+
+    /// Empty once this is released, and then free for other use.
+    ChangedWords changed() {
+        return changed;
     }
 
     boolean isReleased() {

@@ -36,11 +36,16 @@ public final class RecordTree {
     /// Growing one anew for each large block costs more than filling it.
     private OldBytes spare = new OldBytes();
 
+    /// Since the last [#freezeChanges]. Two sets take turns, since a large one costs execution time to make.
+    private ChangedWords unsaved;
+
+    private @Nullable FrozenTree lastChanges;
     private int size;
 
     public RecordTree(int recordBytes) {
         this.recordBytes = recordBytes;
         this.records = new Pages(recordBytes);
+        this.unsaved = new ChangedWords(recordBytes);
     }
 
     /// A tree that waits for [#load] of each chunk, and then for [#finishLoading].
@@ -78,6 +83,7 @@ public final class RecordTree {
     /// Like [#edit(int)], for a caller that changes only so many bytes from this offset in the record.
     byte[] edit(int index, int offset, int length) {
         changed.add(index);
+        unsaved.add(index, offset, length);
         preserve(index);
         if (newest != null) newest.oldBytes().save(records, index, offset, length);
         return records.page(index);
@@ -181,16 +187,38 @@ public final class RecordTree {
     /// The settled records, for another loop to read while they go on changing. The chunks' roots hold if a [#path]
     /// would.
     public FrozenTree freeze(int chunkLevel) {
+        return freezeWith(chunkLevel, new ChangedWords(recordBytes));
+    }
+
+    /// Like [#freeze], and it can also tell what has changed since the last call, or since the tree was loaded.
+    public FrozenTree freezeChanges(int chunkLevel) {
+        ChangedWords words = unsaved;
+        unsaved =
+                lastChanges != null && lastChanges.isReleased() ? lastChanges.changed() : new ChangedWords(recordBytes);
+        lastChanges = freezeWith(chunkLevel, words);
+        return lastChanges;
+    }
+
+    /// Makes a tree that has no savepoint count as just loaded.
+    public void forgetChanges() {
+        unsaved.clear();
+    }
+
+    private FrozenTree freezeWith(int chunkLevel, ChangedWords words) {
         if (newest == null) hashChanges();
         reserveLevels(StateTree.depth(size));
         int settled = settledSize();
         var chunking = new Chunking(recordBytes, settled, chunkLevel);
         byte[] roots = settled == 0 ? new byte[0] : settledHashes(chunking.level(), 0, chunking.chunks());
-        var view = new FrozenTree(chunking, roots, records.pinned());
+        var view = new FrozenTree(chunking, roots, records.pinned(), words);
         var old = new HashMap<Integer, byte[]>();
         for (Savepoint savepoint : unsettled())
             savepoint.oldBytes().revertAll(index -> old.computeIfAbsent(index, this::copyOf));
         old.forEach(view::preserve);
+        // What is not settled yet belongs to the next changes too.
+        for (int index : old.keySet()) {
+            for (int word : words.in(index, 1)) unsaved.add(index, word * Long.BYTES, 1);
+        }
         frozen.removeIf(FrozenTree::isReleased);
         frozen.add(view);
         return view;
