@@ -1,5 +1,6 @@
 package meridian.testkit.catchup;
 
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static meridian.replica.storage.SnapshotStore.CHANGES_PREFIX;
 import static meridian.replica.storage.SnapshotStore.PREFIX;
@@ -107,7 +108,7 @@ class ChangesTest {
         empty.wipe();
         empty.loseOpeningBalances();
         consortium
-                .within(ofSeconds(120))
+                .within(ofMinutes(2))
                 .await(
                         "changes at every member",
                         () -> consortium.members().stream()
@@ -130,7 +131,7 @@ class ChangesTest {
         SimNode node = piledUp(consortium);
         long before = store(node).oldestHeight();
         consortium
-                .within(ofSeconds(120))
+                .within(ofMinutes(2))
                 .await("another whole one", () -> store(node).oldestHeight() > before);
 
         assertEquals(2, files(node, PREFIX).size());
@@ -159,7 +160,7 @@ class ChangesTest {
     private static SimNode piledUp(Consortium consortium) {
         SimNode node = consortium.members().getFirst();
         consortium
-                .within(ofSeconds(120))
+                .within(ofMinutes(2))
                 .await(
                         "changes to pile up",
                         () -> store(node).pile().files() == 5
