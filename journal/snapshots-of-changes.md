@@ -38,4 +38,6 @@ and each restarted on eight cores. Each build had one cluster, restarted three t
 
 Both kills fell within 10 s of a whole snapshot's end, which is the old way's best moment: at its worst it replays about twice as much or more. Loading already used all cores, and patching did not slow it.
 
+With 100 million scattered accounts and uneven balances a whole snapshot takes 928 MB. An idle member loaded it from the cache in 4.3 s, once, on a busy machine.
+
 **Tests.** `ChangesTest`, `SpeculationTest`, `SnapshotScheduleTest`, and `BlackoutTest`, whose expected failure now passes.
