@@ -4,7 +4,7 @@
 
 **Cause.** Up to eight gateways ran their loops on the thread of their shared connections, and a loop reads its index from disk.
 
-**Fix.** Where gateways share connections, each loop has a thread of its own. A lone gateway stays on the sockets' thread.
+**Fix.** Where gateways share connections, each loop has a thread of its own. A lone gateway stays on the sockets' thread. [A later design](hosting-banks.md#loops) does without those threads.
 
 **Test.** `BanksApartTest`.
 

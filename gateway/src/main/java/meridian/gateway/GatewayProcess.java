@@ -29,6 +29,7 @@ import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
 import meridian.client.host.HostedGateway;
 import meridian.client.store.BackupSettings;
+import meridian.client.store.RocksStore;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
 import meridian.gateway.access.Scope;
@@ -157,8 +158,12 @@ public final class GatewayProcess implements AutoCloseable {
             }
         }
         var opening = new ArrayList<Future<Map<Token, Caller>>>();
-        try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
-            configs.forEach((bank, config) -> opening.add(openers.submit(() -> new Opener().open(bank, config))));
+        try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE);
+                var restorers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
+            configs.forEach((bank, config) -> {
+                var queue = RocksStore.hasIndex(config.data()) ? openers : restorers;
+                opening.add(queue.submit(() -> new Opener().open(bank, config)));
+            });
         }
         var byToken = new LinkedHashMap<Token, Caller>();
         opening.forEach(callers -> byToken.putAll(opened(callers)));

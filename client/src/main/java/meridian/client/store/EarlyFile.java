@@ -123,8 +123,11 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     private void load(int slot, @Nullable ResultCertificate stored) {
         if (stored instanceof ResultCertificate.Early(var certificate)) {
             var entry = new Entry(certificate, slot, CompletableFuture.completedFuture(null));
-            // A height is here twice only if one of the two had been removed.
-            if (byHeight.putIfAbsent(certificate.statement().height(), entry) != null) removed.set(slot);
+            byHeight.merge(certificate.statement().height(), entry, (one, other) -> {
+                boolean keepsOne = later(one.certificate, other.certificate).equals(one.certificate);
+                removed.set(keepsOne ? other.slot : one.slot);
+                return keepsOne ? one : other;
+            });
             taken.set(slot);
         } else if (stored instanceof ResultCertificate.Committed(var certificate) && isNewer(certificate, newest)) {
             newest = newestWritten = certificate;
@@ -216,6 +219,11 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
 
     static boolean isNewer(Certificate<Commit> certificate, @Nullable Certificate<Commit> than) {
         return than == null || AGE.compare(certificate.statement(), than.statement()) > 0;
+    }
+
+    /// A crash can bring back one that a restart ceremony voided, beside the next epoch's for that height.
+    static Certificate<Outcome> later(Certificate<Outcome> one, Certificate<Outcome> other) {
+        return AGE.compare(other.statement().commit(), one.statement().commit()) > 0 ? other : one;
     }
 
     /// Says whether all is on disk.

@@ -51,7 +51,7 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
         place = Place.of(ledger, folder);
         for (ResultCertificate stored : EarlyFile.read(folder)) {
             if (stored instanceof ResultCertificate.Early(var early))
-                held.put(stored.commit().height(), early);
+                held.merge(stored.commit().height(), early, EarlyFile::later);
             if (stored instanceof ResultCertificate.Committed(var committed)) newest = committed;
         }
         if (shares) share();

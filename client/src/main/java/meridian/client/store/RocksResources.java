@@ -8,10 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import meridian.transport.loop.SpareThreads;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
@@ -37,7 +37,8 @@ public final class RocksResources implements AutoCloseable {
     /// More than a run of [RecentIds] takes, each of which is flushed at once.
     private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
-    private static final int STORING_THREADS = 4;
+    /// A flush that hangs keeps its thread, so even a small machine has several.
+    private static final int FLUSHING_THREADS = 8;
 
     /// They mostly wait for the disk, and exist only while they are needed.
     private static final int LOOKAHEAD_THREADS = 32;
@@ -50,8 +51,7 @@ public final class RocksResources implements AutoCloseable {
 
     private final LRUCache cache = new LRUCache(CACHE_BYTES, 4, false, 0.8);
     private final WriteBufferManager writeBuffers = new WriteBufferManager(ALL_WRITE_BUFFERS_BYTES, cache);
-    private final ExecutorService storing = Executors.newFixedThreadPool(
-            STORING_THREADS, Thread.ofPlatform().name("id-store-", 1).daemon().factory());
+    private final ExecutorService storing = SpareThreads.named("id-store");
 
     /// A lookup that it drops is made by the thread that needs it.
     private final ThreadPoolExecutor lookingAhead = new ThreadPoolExecutor(
@@ -112,7 +112,7 @@ public final class RocksResources implements AutoCloseable {
         lookingAhead.allowCoreThreadTimeOut(true);
         int cores = Runtime.getRuntime().availableProcessors();
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 2, 3, 8), Priority.LOW);
-        Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 4, 1, 4), Priority.HIGH);
+        Env.getDefault().incBackgroundThreadsIfNeeded(FLUSHING_THREADS, Priority.HIGH);
     }
 
     Options options() {
@@ -123,7 +123,7 @@ public final class RocksResources implements AutoCloseable {
         return earlyFiles;
     }
 
-    /// The threads that write to RocksDB.
+    /// The threads that write to RocksDB, one at most for each index.
     Executor storing() {
         return storing;
     }

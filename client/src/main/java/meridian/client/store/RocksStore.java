@@ -91,6 +91,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         early = new EarlyShare(folder, atStart.ledger(), resources.earlyFiles(), isSwitched);
     }
 
+    /// Whether the folder can be opened without a restore, unless it is damaged.
+    public static boolean hasIndex(Path folder) {
+        return Files.exists(folder.resolve(INDEX));
+    }
+
     /// Opens or creates the store. An index that cannot be read is dropped, to be rebuilt from the ledger.
     ///
     /// @throws StartupException if the folder is in use, unusable, or another ledger's or bank's
@@ -102,7 +107,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank, Work refill) {
         FolderLock lock = FolderLock.acquire(folder);
         // An index with no mark beside it is taken for an earlier release's.
-        boolean isNew = !Files.exists(folder.resolve(INDEX));
+        boolean isNew = !hasIndex(folder);
         if (isNew) lock.upgraded();
         try {
             if (isNew) refill.run();

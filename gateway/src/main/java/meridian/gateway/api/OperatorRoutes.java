@@ -1,8 +1,12 @@
 package meridian.gateway.api;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -30,9 +34,9 @@ final class OperatorRoutes {
                                 api, api.banks().stream().map(api::tenant).toList())));
         Liveness.addTo(
                 api.routes(),
-                () -> api.tenants().stream()
+                () -> onceHalfAreStill(api.tenants().stream()
                         .collect(Collectors.toMap(
-                                Tenant::name, tenant -> tenant.hosted().still())));
+                                Tenant::name, tenant -> tenant.hosted().still()))));
         api.routes().get("/health/{bank}", Handler.immediate(request -> healthOf(api, request.pathParameter("bank"))));
         api.routes()
                 .get(
@@ -51,6 +55,14 @@ final class OperatorRoutes {
                 Set.of(),
                 call -> CompletableFuture.completedFuture(
                         status(call.tenant(), call.gateway().status())));
+    }
+
+    /// A restart stops every bank, so none counts as still for longer than half of them have been.
+    static Map<String, Duration> onceHalfAreStill(Map<String, Duration> stills) {
+        List<Duration> sorted = stills.values().stream().sorted().toList();
+        var capped = new HashMap<>(stills);
+        capped.replaceAll((_, still) -> Collections.min(List.of(still, sorted.get(sorted.size() / 2))));
+        return capped;
     }
 
     /// For a load balancer, which must not drop a process for all its banks because one cannot pay.

@@ -1,0 +1,72 @@
+# Hundreds of banks in one gateway process
+
+## The problem
+
+A service provider runs the gateways of hundreds of small banks. Each took four threads, 23 open files and 4.7 MB of disk, and synced
+its own copy of every early certificate. One bank's exception ended the process for all.
+
+## What each change gained
+
+250 banks in one process that saw 8 processors, with four members and a standby, idle and at 2,000/s over HTTP. One run each, on a
+32-core virtual machine with a load of 20 to 45. So the counts hold, and the cores (from the scheduler, without the compilers) are rough.
+
+| Each row adds to the one above | Threads | Files | Disk, MB | Idle: cores | Wake-ups/s | Loaded: cores | Wake-ups/s |
+|---|---|---|---|---|---|---|---|
+| Before | 1,079 | 5,654 | 1,164 | 1.01 | 16,800 | 4.59 | 69,000 |
+| Loops on the sockets' threads | 813 | 3,292 | 1,164 | 0.78 | 7,500 | 3.47 | 33,800 |
+| One early file, pooled stores, no preallocated manifest | 69 | 3,773 | 24 | 0.89 | 6,800 | 3.20 | 23,500 |
+| A group ticks together, and light loops stay | 68 | 3,773 | 23 | 0.64 | 5,200 | 2.71 | 21,300 |
+| Before, with connections for each bank | 1,078 | 7,270 | 1,165 | 1.16 | 19,500 | 5.90 | 68,800 |
+| After, the same | 68 | 5,953 | 23 | 0.86 | 7,200 | 3.33 | 19,000 |
+
+The second row had 700 fewer sockets open, by chance. Opening all 250 stores went from 5.5 s to 1.9. The live heap after the load went from 426 MB to 384.
+Under `strace` the loaded process made 94 syncs a second before, 57 of them for early certificates, and 529 and 194 after.
+Killed under that load, it served all banks again after 15.8 s before and 8.9 after, with no wrong answer.
+
+## Loops
+
+Banks got [a thread each](bug-banks-share-a-thread.md) because a loop can hang, in a read of its index or in what a caller chains to a future.
+
+| Option | Why not, or why |
+|---|---|
+| Move only the index's reads off the loop | Admission would have to wait and resume in order, and a caller's code could still hang the thread |
+| A virtual thread for each loop | A read in RocksDB pins its carrier, and every message still changes threads |
+| A pool of threads for all loops | Two changes of thread remain in each payment |
+| **Loops run on the sockets' thread, which can be relieved** | Chosen |
+
+The thread lets go of the sockets for each turn of a loop. A watch looks every 2 ms, and gives them to another thread if it sees the same turn twice.
+It costs 0.015 of a core, and does not run for a lone bank.
+
+A loop first left the shared thread after two long turns in a second. On a crowded host any thread loses its core that often, and over half of all
+loops' work ran on spare threads. It now takes eight, and a loop under 5% of a core never leaves for its load.
+
+## Early certificates
+
+A certificate is that of a block and not of a bank, so one copy serves all. But a ceremony reads a bank's folder, and a bank moves by its folder.
+
+| Option | Why not, or why |
+|---|---|
+| No sync | [A power loss takes the only copy](bug-early-certificate-not-synced.md) |
+| A file beside the banks' folders | A folder that is moved after a crash lacks its last certificates, and the SDK has no such place |
+| The same, and an unsynced copy in each folder | Three writes for each bank and block, and the copy is still missing after a power loss |
+| **One file, hard-linked into each folder as `early`** | Chosen. The format and its readers stay as they were |
+
+Release 3.0.0 would write to such a file from several banks at once, so sharing begins when a folder is marked as switched. The file has one result
+for a height. A bank that is shown a rival waits for the COMMIT certificate, and one that brings a rival keeps a file of its own.
+
+Slots do not say whose they are, since a second bank would then need a second sync. So after a crash each bank takes up all that were pending, and asks
+a node for each height. That was not measured with the national distances, where more are pending.
+
+## A bank that fails
+
+It is closed and opened again, as a restart of the process would do. The pools that wrote to RocksDB had four threads and one to four, which hung
+indexes could use up. One is now unbounded and the other has eight.
+
+## What is left
+
+- Signature checks were already shared, and are 4% of the loops' and sockets' time. Sharing whole certificates' checks would gain nothing.
+- The rest of that profile is flat: sending 16%, receiving 20%, assembling certificates 18%, and each bank's witness 14%.
+  The witnesses also hold much of the heap, up to 4 MB each. One for a process would change who keeps and sends evidence.
+- An idle bank still polls twice a second and pings each connection, on which failover and the notice of a silent node rest.
+- A paying bank still flushes its index every 4 s, which makes most of the remaining syncs and open files. Flushing less often would lengthen every
+  bank's catching up after a blackout.
