@@ -13,17 +13,41 @@ import java.util.stream.Stream;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Finding;
+import meridian.protocol.message.Message;
 import meridian.protocol.proof.RosterPages;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.wire.Bytes;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Tuning;
 import org.junit.jupiter.api.Test;
 
 /// What a swap must not set off.
 class QuietSwapTest {
+    @Test
+    void aLeaderThatEntersTheEpochLastIsNotTakenForSilent() {
+        var consortium = Simulation.withSeed(4)
+                .cores(7)
+                .standbys(1)
+                .sites(4)
+                .tuned(Tuning::withoutTurns)
+                .parameter(Parameter.SILENCE_MILLIS, 500)
+                .start();
+        SimNode leader = consortium.leader();
+        consortium.startTraffic(800);
+        var _ = consortium.network().delay(sent -> sent.isTo(leader) && endsEpoch(sent.message()), ofMillis(40));
+
+        consortium.voters().getLast().kill();
+        consortium.awaitNextCommittee();
+        consortium.runFor(ofMillis(300));
+
+        assertEquals(1, consortium.view());
+    }
+
     @Test
     void gatewaysFetchOnlyThePagesOfTheRosterThatChanged() {
         var consortium = Simulation.withSeed(1)
@@ -114,6 +138,15 @@ class QuietSwapTest {
 
         assertEquals(1, consortium.committee().epoch());
         assertEquals(List.of("standby-1", "standby-2", "standby-3"), called);
+    }
+
+    private static boolean endsEpoch(Message message) {
+        return switch (message) {
+            case ConsensusMessage.Committed(var signed) -> signed.statement().endsEpoch();
+            case ConsensusMessage.CommitCertified(var certificate) ->
+                certificate.statement().endsEpoch();
+            default -> false;
+        };
     }
 
     private static long pagesIn(RosterPages.Changes changes) {
