@@ -26,7 +26,8 @@ import org.junit.jupiter.api.Test;
 class GatewayActsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    private Consortium consortium = Simulation.withSeed(1).start();
+    /// Over several sites, so that a liar's verdict comes before the honest ones.
+    private Consortium consortium = Simulation.withSeed(1).sites(4).start();
 
     @Test
     void falseRefusalsShortOfAQuorumDoNotFailAnAct() {
