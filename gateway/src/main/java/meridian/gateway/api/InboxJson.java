@@ -13,6 +13,7 @@ import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.SystemVerdict;
+import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.roster.Roster;
@@ -39,11 +40,10 @@ final class InboxJson {
             case Delivery.Ended(Fate fate, Pacs002.Entry status) -> {
                 json.writeStringProperty("type", SystemVerdict.TYPE);
                 writePayment(json, gateway, fate.payer(), fate.id(), fate.ref(), fate.amount(), fate.account());
-                json.writeStringProperty("status", fate.verdict().status());
-                if (!fate.isCredit()) {
-                    json.writeStringProperty("code", fate.verdict().code());
-                    json.writeStringProperty("reason", fate.verdict().detail());
-                }
+                Verdict verdict = status.verdict();
+                json.writeStringProperty("status", verdict.status());
+                if (!verdict.code().isEmpty()) json.writeStringProperty("code", verdict.code());
+                if (!verdict.detail().isEmpty()) json.writeStringProperty("reason", verdict.detail());
                 if (fate.height() > 0) {
                     json.writeNumberProperty("height", fate.height());
                     json.writeNumberProperty("index", fate.index());

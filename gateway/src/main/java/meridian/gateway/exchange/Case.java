@@ -126,18 +126,23 @@ final class Case {
     }
 
     Pacs002.Entry status() {
-        Verdict pending = Verdict.pending(code == null ? "no_verdict" : code.isEmpty() ? "accepted" : "rejected");
         return new Pacs002.Entry(
                 ticket.id(),
                 message.id(),
                 message.version(),
                 references(),
-                fate == null ? pending : fate.verdict(),
+                verdict(),
                 List.of(),
                 ticket.ref().toString(),
                 fate == null ? 0 : fate.height(),
                 fate == null ? 0 : fate.index(),
                 "",
                 "");
+    }
+
+    private Verdict verdict() {
+        if (fate == null) return Verdict.pending(code == null ? "no_verdict" : isAccepted() ? "accepted" : "rejected");
+        boolean isElsewhere = fate.isCredit() && account != null && !account.equals(fate.account());
+        return isElsewhere ? new Verdict(fate.verdict().status(), "", "paid_to_another_account") : fate.verdict();
     }
 }

@@ -33,7 +33,9 @@ final class Credits {
 
     interface Listener {
         /// A credit was accepted if its reference says that this bank was asked. The time is that of its page.
-        void credited(Fate credit, boolean wasAccepted, long timeMs);
+        ///
+        /// @param known the fates of its id until now
+        void credited(Fate credit, List<Fate> known, boolean wasAccepted, long timeMs);
 
         /// A page has been read, and its credits are in the store.
         void advanced();
@@ -133,8 +135,9 @@ final class Credits {
         for (FeedEntry entry : page.entries(0)) {
             if (entry.event() != FeedEntry.Event.TRANSFER || !entry.payee()) continue;
             Fate credit = Fate.ofCredit(entry);
-            changed.put(credit.id(), with(changed.computeIfAbsent(credit.id(), store::fatesOf), credit));
-            listener.credited(credit, Seal.isAccepted(entry.reference()), page.timeMs());
+            List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
+            changed.put(credit.id(), with(known, credit));
+            listener.credited(credit, known, Seal.isAccepted(entry.reference()), page.timeMs());
         }
         next = new Position(page.throughHeight() + 1, restarts);
         saved = new Position(Math.min(next.height(), listener.owedHeight()), restarts);

@@ -140,14 +140,19 @@ final class Desk implements Credits.Listener {
         followHints();
     }
 
+    /// One that fits no offer is told of, since another gateway may have handed its offer out. But not if it could be
+    /// taken for
+    /// the payment of another offer under its id.
     @Override
-    public void credited(Fate credit, boolean wasAccepted, long timeMs) {
-        boolean isOfAnOffer = false;
-        for (Case offer : List.copyOf(byId.getOrDefault(credit.id(), List.of()))) {
-            isOfAnOffer |= offer.ticket.ref().equals(credit.ref());
+    public void credited(Fate credit, List<Fate> known, boolean wasAccepted, long timeMs) {
+        List<Case> offers = List.copyOf(byId.getOrDefault(credit.id(), List.of()));
+        for (Case offer : offers) {
             var _ = weigh(offer, List.of(credit));
         }
-        if (wasAccepted && !isOfAnOffer && timeMs >= startedMs - RETOLD_MS) tray.add(Delivery.Ended.of(credit));
+        boolean standsAlone = offers.stream()
+                        .noneMatch(offer -> offer.ticket.payer() == credit.payer() || offer.amount != credit.amount())
+                && known.stream().allMatch(fate -> fate.amount() == credit.amount());
+        if (wasAccepted && standsAlone && timeMs >= startedMs - RETOLD_MS) tray.add(Delivery.Ended.of(credit));
     }
 
     @Override

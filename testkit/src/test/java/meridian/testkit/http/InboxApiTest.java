@@ -20,11 +20,14 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import meridian.gateway.exchange.SignedVerdict;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.json.Json;
@@ -237,6 +240,50 @@ class InboxApiTest extends MessagesOverHttp {
 
         assertEquals(List.of("RJCT AM05"), send("B03", fresh(transaction(id, "B03-1", "B02-5", "1"))));
         assertEquals("1001.00", balance("B02-5"));
+    }
+
+    @Test
+    void aPayerThatPaysOtherwiseThanItOfferedIsNotReportedAsHavingPaid() throws Exception {
+        UUID less = payInstead("B02-8", "0.01");
+        UUID elsewhere = payInstead("B02-9", "100.00");
+        var heard = new TreeSet<String>();
+        SmallLedger.await("both outcomes", () -> {
+            for (JsonNode message :
+                    ledger.asBank("B02", "/v1/inbox", null).json().path("messages")) {
+                if (message.has("status")
+                        && Set.of(less, elsewhere).contains(UUID.fromString(Json.text(message, "id"))))
+                    heard.add(Json.text(message, "status") + " "
+                            + message.path("reason").asString(""));
+            }
+            return heard.size() >= 2;
+        });
+
+        assertEquals(Set.of("ACSC paid_to_another_account", "RJCT id_reused"), heard);
+    }
+
+    /// Offers 100.00 for B02-8, and then pays by JSON under that offer's id and seal.
+    private UUID payInstead(String to, String amount) throws Exception {
+        UUID id = randomUUID();
+        String sent = fresh(transaction(id, "B01-8", "B02-8", "100"));
+        offer("B01", sent);
+        var _ = next("B02", "pacs.008", id);
+        var read = Pacs008.read(sent.getBytes(UTF_8), null, 1)
+                .messages()
+                .getFirst()
+                .transactions()
+                .getFirst();
+        Seal seal =
+                SaltFile.open("B01", directory.resolveSibling("B01.payment")).seal(read.content());
+        ObjectNode transfer = Json.object()
+                .put("kind", "transfer")
+                .put("id", id.toString())
+                .put("from", "B01-8")
+                .put("to", to)
+                .put("amount", amount)
+                .put("reference", "0c00" + seal.reference().hex().substring(4));
+        assertEquals(
+                "applied", post("B01", "/v1/operations", transfer.toString()).field("status"));
+        return id;
     }
 
     @Test
