@@ -36,6 +36,8 @@ ends in `TM01` though the deadline has not come.
 
 - A gateway told of every accepted credit that fitted no offer, for the sake of one that had lost its offers. A payer that offered 100.00 and paid 0.01 under that id thus caused an `ACSC` with the
   offer's UETR. Such a credit is now passed over where the gateway knows of the offer, and the `ref` tells them apart elsewhere.
+- The payer waited by its own clock, and a seed with that 32 s slow held offers for as long. It now goes by the ledger's proven time.
+- The deadline was to end every offer at the payee, with the payer's word on its cancel sent once, as a shortcut. But fast clocks can take ledger time ahead, and it then stands still. The payee now asks for that word.
 - The first seeds failed 28 times in 104, all in the simulated traffic, which took a bank's place in a list for its index.
 
 ## Cost

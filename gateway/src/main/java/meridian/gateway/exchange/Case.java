@@ -62,7 +62,7 @@ final class Case {
     boolean isRefused;
 
     boolean wasHandedOut;
-    boolean hasHint;
+    long arrivedNanos;
 
     private Case(int payer, Note.Offer offer, Message message, Genesis genesis, long number) {
         this.message = message;

@@ -1,28 +1,26 @@
 package meridian.gateway.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
+import meridian.client.post.Post;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
-import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.wire.Bytes;
@@ -44,12 +42,12 @@ final class Desk implements Credits.Listener {
     /// For so long an offer that seems misrouted may only rest on a newer register than this gateway has.
     private static final long NEWS_NANOS = 1_500_000_000;
 
-    private static final int RECEIPTS_AT_ONCE = 8;
-    private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(2);
+    /// An offer that is open for this long has outlived the usual limit, so its payer is asked.
+    private static final long OVERDUE_NANOS = 10_000_000_000L;
+
+    private static final int OVERDUE_AT_ONCE = 64;
     private static final String DUPLICATE = "AM05";
     private static final String NO_SUCH_ACCOUNT = "AC03";
-
-    private record Hint(Case offer, long height, int index) {}
 
     private final Gateway gateway;
     private final Loop loop;
@@ -63,24 +61,24 @@ final class Desk implements Credits.Listener {
     private final NavigableSet<Case> byDeadline = new TreeSet<>(
             Comparator.<Case>comparingLong(each -> each.ticket.deadlineMs()).thenComparingLong(each -> each.number));
 
-    /// Those that are not admitted yet, and when each came.
-    private final Map<Case, Long> held = new LinkedHashMap<>();
+    /// Those that are not admitted yet.
+    private final Set<Case> held = new LinkedHashSet<>();
 
     private final Map<Integer, Long> bytesByBank = new HashMap<>();
-    private final ArrayDeque<Hint> hints = new ArrayDeque<>();
+    private final Inquiries inquiries;
     private final long startedMs;
     private long bytes;
     private long arrived;
-    private int receiptsAsked;
 
     /// @param translator by the present directory and register. It may throw an [UnavailableException]
-    Desk(Gateway gateway, Loop loop, FateStore store, Supplier<Translator> translator, Tray tray) {
+    Desk(Gateway gateway, Loop loop, FateStore store, Supplier<Translator> translator, Tray tray, Post post) {
         this.gateway = gateway;
         this.loop = loop;
         this.translator = translator;
         this.tray = tray;
         credits = new Credits(gateway, loop, store, this);
         notary = new Notary(gateway, loop, credits::readMs);
+        inquiries = new Inquiries(gateway, loop, post, this::unpaid);
         startedMs = loop.wallMillis();
     }
 
@@ -109,7 +107,8 @@ final class Desk implements Credits.Listener {
         byId.computeIfAbsent(made.ticket.id(), _ -> new ArrayList<>(1)).add(made);
         byDeadline.add(made);
         names.add(made);
-        held.put(made, loop.nanoTime());
+        made.arrivedNanos = loop.nanoTime();
+        held.add(made);
         review(made);
     }
 
@@ -127,17 +126,16 @@ final class Desk implements Credits.Listener {
     /// Null while it may yet be paid, be it by a copy with a later deadline.
     @Nullable
     Fate fateOf(Ticket ticket) {
-        return open.containsKey(ticket.ref()) || !credits.hasCaughtUp()
+        Fate fate = open.containsKey(ticket.ref()) || !credits.hasCaughtUp()
                 ? null
                 : credits.fateOf(ticket, 0, credits.fatesOf(ticket.id()));
+        if (fate == null) inquiries.ask(ticket);
+        return fate;
     }
 
     void hinted(int from, Note.Unpaid hint) {
         Case offer = open.get(hint.ref());
-        if (offer == null || offer.ticket.payer() != from || offer.hasHint || hint.height() < 1) return;
-        offer.hasHint = true;
-        hints.add(new Hint(offer, hint.height(), hint.index()));
-        followHints();
+        inquiries.hinted(from, hint, offer == null ? null : offer.ticket);
     }
 
     /// One that fits no offer is told of, since another gateway may have handed its offer out. But not if it could be
@@ -161,8 +159,12 @@ final class Desk implements Credits.Listener {
             Case lapsed = byDeadline.first();
             var _ = weigh(lapsed, credits.fatesOf(lapsed.ticket.id()));
         }
-        List.copyOf(held.keySet()).forEach(this::review);
+        List.copyOf(held).forEach(this::review);
         notary.tryAgain();
+        byDeadline.stream()
+                .limit(OVERDUE_AT_ONCE)
+                .takeWhile(offer -> loop.nanoTime() - offer.arrivedNanos > OVERDUE_NANOS)
+                .forEach(offer -> inquiries.ask(offer.ticket));
     }
 
     @Override
@@ -180,7 +182,7 @@ final class Desk implements Credits.Listener {
         Payment read = translated(offer);
         if (read == null) return;
         if (read.payerBank() != offer.ticket.payer() || read.payeeBank() != gateway.bank()) {
-            if (loop.nanoTime() - requireNonNull(held.get(offer)) > NEWS_NANOS)
+            if (loop.nanoTime() - offer.arrivedNanos > NEWS_NANOS)
                 refuse(offer, read.payeeBank() == gateway.bank() ? "DNOR" : "CNOR");
             return;
         }
@@ -210,7 +212,7 @@ final class Desk implements Credits.Listener {
         Fate fate = credits.fateOf(offer.ticket, offer.amount, known);
         boolean isDuplicate = known.stream().anyMatch(offer::wasPaidBy);
         // Its payer may not know what became of the id, and finds out when it tries to cancel it.
-        if (fate != null && held.containsKey(offer))
+        if (fate != null && held.contains(offer))
             notary.reject(offer, fate.isCredit() ? DUPLICATE : fate.verdict().code());
         if (fate != null) end(offer, fate);
         else if (isDuplicate) refuse(offer, DUPLICATE);
@@ -232,32 +234,12 @@ final class Desk implements Credits.Listener {
         else if (offer.isAccepted() && offer.isAdmitted) notary.accept(offer);
     }
 
-    private void followHints() {
-        while (receiptsAsked < RECEIPTS_AT_ONCE && !hints.isEmpty()) {
-            Hint hint = hints.remove();
-            if (hint.offer.fate != null) continue;
-            receiptsAsked++;
-            var _ = gateway.receiptAt(hint.height, hint.index, RECEIPT_TIMEOUT)
-                    .whenComplete((receipt, _) -> loop.post(() -> {
-                        receiptsAsked--;
-                        if (receipt != null) endBy(hint.offer, receipt);
-                        followHints();
-                    }));
-        }
-    }
-
-    private void endBy(Case offer, Receipt receipt) {
-        boolean usedItsId = receipt.proof().bank() == offer.ticket.payer()
-                && receipt.operation().id().equals(offer.ticket.id());
-        if (offer.fate != null || !usedItsId || receipt.outcome() == Outcome.APPLIED) return;
-        end(
-                offer,
-                Fate.unpaid(
-                        offer.ticket,
-                        offer.amount,
-                        Verdict.ofUnpaid(receipt, offer.seal),
-                        receipt.height(),
-                        receipt.index()));
+    private void unpaid(Ticket ticket, Receipt receipt) {
+        Case offer = open.get(ticket.ref());
+        Verdict verdict = Verdict.ofUnpaid(receipt, offer == null ? null : offer.seal);
+        Fate fate = Fate.unpaid(ticket, offer == null ? 0 : offer.amount, verdict, receipt.height(), receipt.index());
+        if (offer == null) credits.remember(fate);
+        else end(offer, fate);
     }
 
     private void end(Case offer, Fate fate) {

@@ -30,6 +30,7 @@ import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
@@ -45,7 +46,11 @@ public final class Exchange {
     /// After a transaction's deadline, for the cancel to be certified.
     private static final Duration LAST_WORD = Duration.ofSeconds(5);
 
+    /// Each is a look at the index on the gateway's own loop.
+    private static final int INQUIRIES_PER_SECOND = 1000;
+
     private final Gateway gateway;
+    private final TokenBucket inquiries;
     private final Loop loop;
     private final Post post;
     private final Offers offers;
@@ -64,7 +69,8 @@ public final class Exchange {
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        desk = new Desk(gateway, loop, store, translator, tray);
+        desk = new Desk(gateway, loop, store, translator, tray, post);
+        inquiries = new TokenBucket(INQUIRIES_PER_SECOND, Duration.ofSeconds(1), loop.nanoTime());
         verdicts = new Verdicts(gateway, loop, desk);
     }
 
@@ -126,10 +132,23 @@ public final class Exchange {
                 case Note.Offer offer -> desk.offered(line, offer);
                 case Note.Answer(SignedVerdict verdict) -> offers.answered(line.bank(), verdict);
                 case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
+                case Note.Inquiry inquiry -> answer(line, inquiry);
             }
         } catch (MalformedException _) {
             // Its sender takes that for silence, and the other letters of its frame are still read.
         }
+    }
+
+    private void answer(Line line, Note.Inquiry inquiry) {
+        if (!inquiries.tryTake(1, loop.nanoTime())) return;
+        var _ = gateway.known(inquiry.id(), LAST_WORD)
+                .thenAccept(known -> known.flatMap(answer -> hintOf(inquiry.ref(), answer))
+                        .ifPresent(hint -> loop.post(() -> line.reply(hint))));
+    }
+
+    private static Optional<byte[]> hintOf(Ticket.Ref ref, Answer answer) {
+        if (!answer.status().isCertified() || answer.isApplied()) return Optional.empty();
+        return Optional.of(Note.encode(new Note.Unpaid(ref, answer.height(), answer.index())));
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> body) {
@@ -186,9 +205,8 @@ public final class Exchange {
         @Override
         public void settled(int position, Answer answer) {
             Ticket.Ref ref = refs.get(position);
-            if (ref == null || !answer.status().isCertified() || answer.isApplied()) return;
-            byte[] hint = Note.encode(new Note.Unpaid(ref, answer.height(), answer.index()));
-            loop.post(() -> post.tell(payments.get(position).payeeBank(), hint));
+            int payee = payments.get(position).payeeBank();
+            if (ref != null) hintOf(ref, answer).ifPresent(hint -> loop.post(() -> post.tell(payee, hint)));
         }
 
         /// In Base64. Empty unless this request heard one that fits the answer: another gateway may have heard

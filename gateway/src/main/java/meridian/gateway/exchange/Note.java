@@ -13,7 +13,8 @@ sealed interface Note extends Writable {
     Variants<Note> VARIANTS = new Variants<Note>("note")
             .with(1, Offer.class, Offer::read)
             .with(2, Answer.class, in -> new Answer(SignedVerdict.read(in)))
-            .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()));
+            .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()))
+            .with(4, Inquiry.class, in -> new Inquiry(Ticket.Ref.read(in), Ticket.readId(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes xml) implements Note {
@@ -46,6 +47,14 @@ sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             out.put(ref).u64(height).u32(index);
+        }
+    }
+
+    /// From the payee. It is answered with an [Unpaid], or not at all.
+    record Inquiry(Ticket.Ref ref, UUID id) implements Note {
+        @Override
+        public void write(Writer out) {
+            Ticket.writeId(out.put(ref), id);
         }
     }
 

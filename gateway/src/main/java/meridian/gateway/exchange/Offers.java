@@ -19,6 +19,9 @@ import meridian.protocol.roster.Roster;
 /// The payer's side: the offers that wait for a verdict. They are lost with the gateway, and the bank's system then
 /// sends its message again. It belongs to the exchange's loop.
 final class Offers {
+    /// The ledger's time is proven twice a second.
+    private static final long PROOF_AGE_MS = 1_500;
+
     /// A verdict, or why there is none.
     sealed interface Heard {
         record Said(SignedVerdict verdict) implements Heard {}
@@ -27,13 +30,20 @@ final class Offers {
     }
 
     private record Open(
-            Ticket.Ref ref, int payee, Letter letter, long endNanos, long number, CompletableFuture<Heard> heard) {}
+            Ticket.Ref ref,
+            int payee,
+            Letter letter,
+            long deadlineMs,
+            long endNanos,
+            long number,
+            CompletableFuture<Heard> heard) {}
 
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
     private final Map<Ticket.Ref, Open> open = new HashMap<>();
-    private final NavigableSet<Open> byEnd;
+    private final NavigableSet<Open> byEnd =
+            new TreeSet<>(Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number));
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
     private long opened;
 
@@ -41,17 +51,13 @@ final class Offers {
         this.gateway = gateway;
         this.loop = loop;
         this.post = post;
-        long origin = loop.nanoTime();
-        byEnd = new TreeSet<>(
-                Comparator.<Open>comparingLong(each -> each.endNanos - origin).thenComparingLong(Open::number));
     }
 
     /// A resend joins the offer that is open.
     CompletableFuture<Heard> make(int payee, Ticket.Ref ref, long deadlineMs, byte[] offer) {
         Open earlier = open.get(ref);
         if (earlier != null) return earlier.heard;
-        long leftMs = deadlineMs - loop.wallMillis();
-        if (leftMs <= 0) return nothing(Obstacle.TOO_LATE_TO_ASK);
+        if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
         Letter letter = post.send(payee, offer);
         if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
@@ -59,7 +65,8 @@ final class Offers {
                 ref,
                 payee,
                 letter,
-                loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMs),
+                deadlineMs,
+                loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(deadlineMs - nowMs()),
                 opened++,
                 new CompletableFuture<>());
         open.put(ref, made);
@@ -73,8 +80,19 @@ final class Offers {
     }
 
     void tick() {
-        while (!byEnd.isEmpty() && byEnd.first().endNanos - loop.nanoTime() <= 0)
+        while (!byEnd.isEmpty() && isOver(byEnd.first()))
             close(byEnd.first(), new Heard.Nothing(Obstacle.PAYEE_SILENT));
+    }
+
+    /// Ledger time may stand still, and giving up is always safe.
+    private boolean isOver(Open offer) {
+        return offer.deadlineMs <= nowMs() || offer.endNanos - loop.nanoTime() <= 0;
+    }
+
+    /// Deadlines go by the ledger's clock, so this gateway's own only fills in between two proofs of that.
+    private long nowMs() {
+        long provenMs = gateway.agents().timeMillis();
+        return Math.clamp(loop.wallMillis(), provenMs, provenMs + PROOF_AGE_MS);
     }
 
     private boolean isSuspended(int bank) {

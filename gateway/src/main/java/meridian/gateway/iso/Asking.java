@@ -5,7 +5,8 @@ import meridian.client.Answer;
 
 /// How a [Settler] asks the payee's bank before it pays.
 public interface Asking {
-    /// Completes by the transaction's deadline with what to do in place of paying unasked: see [Decision.Accepted] and
+    /// Completes by the transaction's deadline on the ledger's clock, with what to do in place of paying unasked: see
+    /// [Decision.Accepted] and
     /// [Decision.Refused].
     ///
     /// @param position among the request's transactions

@@ -128,6 +128,11 @@ public final class BankSystems {
                 });
     }
 
+    /// As a process does that starts, and finds that its bank has used messages.
+    void resume(SimGateway gateway) {
+        call(gateway, CompletableFuture::completedFuture, _ -> {});
+    }
+
     public void poll(SimGateway gateway, long ack, Duration timeout, Consumer<Tray.Page> then) {
         call(gateway, life -> life.exchange.poll(ack, 100, timeout), page -> {
             for (Delivery message : page.messages()) {

@@ -121,6 +121,7 @@ public final class OfferTraffic {
         consortium.after(ROUND, this::repeatWhatIsOpen);
         openAtPayer.keySet().removeIf(offer -> !systems.isHonest(offer.payer()));
         if (!systems.isHonest(PAYEE)) openAtPayee.clear();
+        banks.stream().limit(3).map(SimBank::gateway).forEach(systems::resume);
         List.copyOf(openAtPayer.keySet()).forEach(this::send);
         for (Ticket ticket : List.copyOf(openAtPayee.values())) systems.ask(anyGateway(PAYEE), ticket, this::ended);
         for (SimGateway gateway : banks.get(PAYEE).gateways())

@@ -208,7 +208,7 @@ class InboxApiTest extends MessagesOverHttp {
                         .field("status"));
         assertEquals(
                 List.of("RJCT TM01"),
-                send("B01", endingIn(Duration.ZERO, transaction(randomUUID(), "B01-1", "B02-3", "1"))));
+                send("B01", endingIn(Duration.ofMinutes(-1), transaction(randomUUID(), "B01-1", "B02-3", "1"))));
         assertEquals("1000.00", balance("B02-3"));
     }
 

@@ -109,6 +109,16 @@ class AskThenPayTest {
         assertEquals(atPayee, sendAndWait(payer, offer, message));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-30, 30})
+    void silenceEndsByTheLedgersClockWhateverTheGatewaysSays(int errorSeconds) {
+        payer.setClockError(Duration.ofSeconds(errorSeconds));
+        Duration start = consortium.now();
+
+        assertEquals(Verdict.rejected("AB05", "payee_silent"), sendAndWait(payer, offer, message));
+        assertEquals(7_000, (double) consortium.now().minus(start).toMillis(), 2_000);
+    }
+
     @Test
     void aPayeeThatLosesItsGatewayAfterAcceptingLearnsOfTheCreditFromAnother() {
         Ticket ticket = offered();
