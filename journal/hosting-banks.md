@@ -20,8 +20,21 @@ its own copy of every early certificate. One bank's exception ended the process 
 | After, the same | 68 | 5,953 | 23 | 0.86 | 7,200 | 3.33 | 19,000 |
 
 The second row had 700 fewer sockets open, by chance. Opening all 250 stores went from 5.5 s to 1.9. The live heap after the load went from 426 MB to 384.
-Under `strace` the loaded process made 94 syncs a second before, 57 of them for early certificates, and 529 and 194 after.
-Killed under that load, it served all banks again after 15.8 s before and 8.9 after, with no wrong answer.
+A second pair of runs, before and after, gave 1.32 and 0.63 cores idle, 4.73 and 2.85 loaded, and 2,630 and 585 syncs a second.
+With 1,000 banks in four processes, `up` took 14 s. A process then had 107 MB of live heap, and 338 while each bank had its own register of agents and roster.
+Killed under load, the process with 250 banks served all banks again after 15.8 s before and 8.9 after, with no wrong answer.
+
+## Thirty busy banks
+
+`testkit/drills/sites reference` at 60,000/s for 9 s, after only 13 s of warm-up, with and without these changes in turn. 24 to 27 of 32 cores were busy.
+
+| | Median, ms | Worst bank's p99, ms | Cores that the host withheld |
+|---|---|---|---|
+| Before | 155, 91, 74 | 422, 174, 158 | 3.2, 3.5, 0.2 |
+| After | 83, 71, 57 | 264, 358, 252 | 4.2, 0.9, 0.1 |
+
+The median is better in every pair, and **the p99 is worse in two.** The cause is not known. One guess: `Lodging` lets loops fill half of a thread, and
+does not count its sockets, which take as much again.
 
 ## Loops
 
