@@ -1,7 +1,9 @@
 package meridian.protocol.flow;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -41,6 +43,10 @@ public final class Mailbox<S> {
     private final Map<S, Share> shares = new HashMap<>();
     private final PriorityQueue<Letter<S>> letters = new PriorityQueue<>(
             Comparator.<Letter<S>>comparingLong(Letter::turn).thenComparingLong(Letter::number));
+
+    /// Those that run before their turn.
+    private final Deque<Letter<S>> hurried = new ArrayDeque<>();
+
     private long turn;
     private long added;
     private long heldBytes;
@@ -94,6 +100,18 @@ public final class Mailbox<S> {
         return true;
     }
 
+    /// Has this sender's waiting tasks run before the others', unless that takes it more than `leadBytes` ahead of its
+    /// fair share. It is charged as ever, so however often it is hurried, the others lose only that much.
+    public synchronized void hurry(S sender, long leadBytes) {
+        Share share = shares.get(sender);
+        if (share == null || share.lastTurn - turn > leadBytes) return;
+        letters.stream()
+                .filter(letter -> letter.sender.equals(sender))
+                .sorted(Comparator.comparingLong(Letter::number))
+                .forEachOrdered(hurried::add);
+        letters.removeIf(letter -> letter.sender.equals(sender));
+    }
+
     /// Runs or drops the task whose turn it is, if there is one. Call it on the loop.
     public void runNext() {
         Letter<S> next = take();
@@ -107,7 +125,7 @@ public final class Mailbox<S> {
     }
 
     public synchronized int size() {
-        return letters.size();
+        return letters.size() + hurried.size();
     }
 
     /// What all senders hold together.
@@ -120,14 +138,20 @@ public final class Mailbox<S> {
     }
 
     private synchronized @Nullable Letter<S> take() {
-        Letter<S> next = letters.poll();
-        if (next == null) return null;
-        turn = next.turn;
-        heldBytes -= next.bytes;
+        Letter<S> next = hurried.poll();
+        if (next == null) {
+            next = letters.poll();
+            if (next == null) return null;
+            turn = next.turn;
+        }
+        long bytes = next.bytes;
+        heldBytes -= bytes;
         shares.computeIfPresent(next.sender, (_, share) -> {
-            share.heldBytes -= next.bytes;
-            return share.heldBytes == 0 ? null : share;
+            share.heldBytes -= bytes;
+            return share.heldBytes == 0 && share.lastTurn <= turn ? null : share;
         });
+        // A lead is owed only to those who wait.
+        if (heldBytes == 0 && !shares.isEmpty()) shares.clear();
         return next;
     }
 }

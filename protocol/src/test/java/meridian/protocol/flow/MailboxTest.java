@@ -44,6 +44,29 @@ class MailboxTest {
     }
 
     @Test
+    void aHurriedSendersTasksGoFirstAndKeepTheirOrder() {
+        flood("other", KIB);
+        for (String task : List.of("vote", "proposal")) mailbox.post("leader", KIB, () -> ran.add(task));
+        mailbox.hurry("leader", 4 * KIB);
+
+        loop.runAll();
+        assertEquals(List.of("vote", "proposal", "other"), ran.subList(0, 3));
+        assertEquals(102, ran.size());
+    }
+
+    @Test
+    void aSenderThatIsAlwaysHurriedGainsOnlyItsLead() {
+        flood("honest", KIB);
+        for (int i = 0; i < 44; i++) {
+            post("liar", KIB);
+            mailbox.hurry("liar", 4 * KIB);
+            mailbox.runNext();
+        }
+
+        assertTrue(Collections.frequency(ran, "liar") <= Collections.frequency(ran, "honest") + 4);
+    }
+
+    @Test
     void sendersAreServedEqualBytes() {
         flood("large", 10 * KIB);
         flood("small", KIB);

@@ -7,10 +7,14 @@ import org.jspecify.annotations.Nullable;
 /// The one account of load that every policy goes by: how far this node lags, and whether the ledger is congested. It
 /// outlives epochs.
 public final class Load {
-    /// Half of what a leader may always have in flight, so that voters see congestion before any leader holds back.
+    /// Half of what a leader may always have in flight. Between near sites that is about 250,000 transfers a second.
     private static final int CONGESTED_BYTES = InFlight.ASSURED_BYTES / 2;
 
+    private static final long NEAR_ROUND_TRIP_NANOS = 20_000_000;
+    private static final int MOST_CONGESTED_BYTES = 6 * CONGESTED_BYTES;
+
     private final Timing timing;
+    private long congestedBytes = CONGESTED_BYTES;
     private @Nullable Long firstVotingNanos;
     private long lateNanos;
     private long lateSinceNanos;
@@ -38,9 +42,18 @@ public final class Load {
         syncNanos = usualNanos;
     }
 
+    /// The same rate keeps more in flight where sites are further apart, and that is no congestion. The bound
+    /// grows faster than the round trip, since a central member's blocks wait for the others' quorums too. It
+    /// stays within half the leader's window, so that voters see congestion before the leader holds back.
+    public void carries(long roundTripNanos, int leadersWindowBytes) {
+        double distance = (double) roundTripNanos / NEAR_ROUND_TRIP_NANOS;
+        long bytes = Math.min((long) (CONGESTED_BYTES * distance * distance), leadersWindowBytes / 2);
+        congestedBytes = Math.clamp(bytes, CONGESTED_BYTES, MOST_CONGESTED_BYTES);
+    }
+
     /// This much is ordered and has no certificate yet.
     public void inFlight(long bytes, long nowNanos) {
-        if (bytes > CONGESTED_BYTES) congestedNanos = nowNanos;
+        if (bytes > congestedBytes) congestedNanos = nowNanos;
     }
 
     /// The time that this node loses by its own doing, which is never the leader's fault. Only real work can

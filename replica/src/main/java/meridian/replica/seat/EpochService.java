@@ -19,6 +19,7 @@ import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
 import meridian.protocol.message.MonitorMessage.Lateness;
@@ -34,6 +35,7 @@ import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Link;
 import meridian.replica.consensus.Path;
 import meridian.replica.consensus.Surroundings;
+import meridian.replica.flow.LockStride;
 import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Waste;
 import meridian.replica.signing.Decision;
@@ -49,6 +51,9 @@ final class EpochService {
     /// certificate of that.
     record Ending(Consumer<Standing> signed, Consumer<Certificate<Commit>> certified) {}
 
+    /// With more unexecuted blocks than this, a vote costs too much to be cast for each proposal by itself.
+    private static final int PROMPT_BLOCKS = 32;
+
     private final Seat seat;
     private final SigningGuard guard;
     private final NodeState node;
@@ -58,6 +63,7 @@ final class EpochService {
     private final BlockTree tree;
     private final Consensus consensus;
     private final Pace pace;
+    private final LockStride<Voted> stride;
     private final Heartbeats heartbeats;
     private final LeaderWatch watch;
     private final Proposer proposer;
@@ -100,6 +106,7 @@ final class EpochService {
         tree = new BlockTree(node.batches(), standing.asRoot(), node.timing().millis(Span.FAR_BEHIND));
         consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, new Around());
         pace = new Pace(node.timing());
+        stride = new LockStride<>(node.timing(), seat.committee().size(), seat.now());
         heartbeats = new Heartbeats(seat, node, consensus, tree, guard, pace);
         watch = new LeaderWatch(seat, node, consensus, tree, heartbeats);
         proposer = new Proposer(seat, node, consensus, tree, pace, heartbeats::nextProposer);
@@ -174,9 +181,32 @@ final class EpochService {
             case WantBlock(var block) -> fetcher.lendBlock(member, block);
             case WantBatches request -> proposer.fetched(fetcher.lendBatches(member, request), member);
             case FoundBlock found -> fetcher.found(found, arrivedNanos);
+            case Voted voted -> {
+                if (!putsOff(member, voted)) consensus.receive(member, voted, arrivedNanos);
+            }
             default -> consensus.receive(member, message, arrivedNanos);
         }
         watch.heard(member, message, arrivedNanos);
+        if (hasUnreadProposal && message instanceof Proposal proposal && isNextToBack(proposal.header()))
+            consensus.advance();
+    }
+
+    private boolean isNextToBack(BlockHeader block) {
+        BlockHeader backed = consensus.backed();
+        return backed != null
+                && block.parent().equals(backed.hash())
+                && block.descent().proposer() == consensus.leader()
+                && block.height() - tree.root().height() <= PROMPT_BLOCKS;
+    }
+
+    /// A voted certificate needs a lock of its view, and under congestion members may not execute ahead.
+    private boolean putsOff(int member, Voted voted) {
+        Vote vote = voted.vote().statement();
+        return vote.kind() == Vote.Kind.NOTARIZE
+                && voted.vote().seat() == member
+                && vote.view() == guard.lockRank().view()
+                && !node.load().isCongested(seat.now())
+                && stride.putsOff(member, voted, vote.height(), tree.root().height(), seat.now());
     }
 
     /// A bank holds this valid early certificate.
@@ -226,6 +256,8 @@ final class EpochService {
 
     private void tick(long pauseNanos) {
         measure(seat.now() - tickedNanos - pauseNanos);
+        for (Voted voted : stride.due(seat.now()))
+            consensus.receive(voted.vote().seat(), voted, seat.now());
         advanceNow();
         fetcher.tick();
         watch.tick();
@@ -235,6 +267,7 @@ final class EpochService {
         tickedNanos = seat.now();
         Committee committee = seat.committee();
         node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
+        node.load().carries(node.timeouts().roundTripNanos(), heartbeats.leadersWindowBytes());
         node.load().synced(guard.syncs().usualNanos());
         node.timeouts()
                 .othersSync(
@@ -365,6 +398,7 @@ final class EpochService {
 
         @Override
         public void enteredView() {
+            stride.enteredView();
             watch.enteredView();
         }
 
@@ -372,8 +406,10 @@ final class EpochService {
         public void proposed(Link link) {
             hasUnreadProposal = true;
             stopwatch.proposed(link.header(), node.batches()::get, link.proposedNanos());
-            if (link.header().descent().proposer() == consensus.leader())
+            if (link.header().descent().proposer() == consensus.leader()) {
                 stopwatch.votesDue(link.header().rank(), link.proposedNanos());
+                stride.proposed(link.height(), !link.header().acts().isEmpty());
+            }
             watch.proposed(link);
         }
 
@@ -386,6 +422,7 @@ final class EpochService {
         @Override
         public void finalized() {
             node.timeouts().finalized();
+            stride.finalized(consensus.finalHeight());
         }
 
         @Override

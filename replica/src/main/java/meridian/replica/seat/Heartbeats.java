@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ClockReading;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /// This node's heartbeats, and what it makes of the others': who is there, and who should get no turn.
 final class Heartbeats {
+    /// With a nearer quorum, a failed view is too short to be worth having fewer leaders.
+    private static final long DISTANT_NANOS = 25_000_000;
+
     private final Seat seat;
     private final NodeState node;
     private final Consensus consensus;
@@ -107,6 +111,7 @@ final class Heartbeats {
             return !canLead()
                     || node.leaving().hasBegun()
                     || isJustBack
+                    || sharesASiteWithTheNextOpener()
                     || trails
                     || !hearsAQuorum()
                     || guard.syncs().runningNanos(nowNanos) > Timing.HUNG_SYNC_NANOS
@@ -121,6 +126,29 @@ final class Heartbeats {
                         > node.timeouts().promptNanos(nowNanos)
                 || node.health().isDemoted(seat.peer(member), nowNanos)
                 || node.cheats().contains(seat.committee().member(member).votingKey());
+    }
+
+    /// If such a member led, the loss of that site would fail a second view. A site is told by its round trips, and one
+    /// with more than f members takes the quorum with it anyway.
+    private boolean sharesASiteWithTheNextOpener() {
+        Committee committee = seat.committee();
+        return node.timeouts().roundTripNanos() > DISTANT_NANOS
+                && isNeighbour(committee.leaderSeat(consensus.view() + 1))
+                && IntStream.range(0, committee.size())
+                                .filter(this::isNeighbour)
+                                .count()
+                        < committee.faults();
+    }
+
+    private boolean isNeighbour(int member) {
+        if (member == seat.index()) return false;
+        long roundTripNanos = node.health().roundTripNanos(seat.peer(member));
+        return roundTripNanos > 0
+                && roundTripNanos
+                        < Math.min(
+                                node.timeouts().roundTripNanos() / 4,
+                                node.timing().nanos(Span.JITTER))
+                && !isGone(member);
     }
 
     /// One that hears too few is behind without knowing it, and its heartbeats may still reach the others.
@@ -215,6 +243,13 @@ final class Heartbeats {
 
     boolean acceptsSuccessor(int leader, int successor) {
         return turns.accepts(leader, successor, consensus.view(), seat.now());
+    }
+
+    /// Zero if it is not known.
+    int leadersWindowBytes() {
+        if (consensus.leader() == seat.index()) return pace.windowBytes();
+        Heartbeat last = node.health().heartbeat(seat.peer(consensus.leader()), seat.now());
+        return last == null ? 0 : last.windowBytes();
     }
 
     void inheritWindow(int lastLeader) {

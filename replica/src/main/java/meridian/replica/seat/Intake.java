@@ -40,6 +40,10 @@ final class Intake {
     private static final int GUEST_SHARE_BYTES = 1 << 20;
 
     private static final int VOTE_WEIGHT_BYTES = 16 << 10;
+
+    /// How far a proposal may take its sender ahead of its fair share. Banks wait for it, and seldom for older votes.
+    private static final int PROPOSAL_LEAD_BYTES = 32 * VOTE_WEIGHT_BYTES;
+
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
     static final Duration MUTE = Duration.ofSeconds(2);
 
@@ -104,6 +108,7 @@ final class Intake {
         mailbox.post(from, weightOf(message), () -> {
             if (!isMuted(from)) handler.message(from, message, arrivedNanos);
         });
+        if (message instanceof Proposal) mailbox.hurry(from, PROPOSAL_LEAD_BYTES);
     }
 
     /// The memory that a message holds, or more where its checks cost more.

@@ -21,6 +21,7 @@ import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Link;
 import meridian.replica.consensus.Path;
 import meridian.replica.flow.InFlight;
+import meridian.replica.flow.LockStride;
 import meridian.replica.liveness.Doubts;
 import meridian.replica.liveness.Obligations;
 import meridian.replica.liveness.SlowLeader;
@@ -54,6 +55,7 @@ final class LeaderWatch {
     private long viewNanos;
     private boolean awaitsSilence;
     private long checkedHeight;
+    private long notarizedHeight;
     private long countedNanos;
     private @Nullable Fault fault;
 
@@ -88,6 +90,7 @@ final class LeaderWatch {
         view = consensus.view();
         viewNanos = nowNanos;
         checkedHeight = 0;
+        notarizedHeight = 0;
         fault = null;
         votedHeights.clear();
         doubts = newDoubts();
@@ -174,22 +177,33 @@ final class LeaderWatch {
         advance();
         Descent descent = link.header().descent();
         if (descent.proposer() != turn.leader() || isLeader()) return;
-        // An epoch's first block may have waited here for the handover, while the beats went to the last epoch.
+        // The leader may enter the epoch last, and until then sends only void blocks, which never get here.
         boolean mayBeAhead = view == 1 && link.height() == seat.committee().firstHeight();
         if (link.header().batches().isEmpty() || mayBeAhead) return;
         node.silence().busy(turn.leader(), link.proposedNanos());
         awaitSilence();
     }
 
+    /// The blocks that a lock passes over are taken to have needed as long from their proposal.
     void notarized(Vote vote) {
-        Link link = tree.get(vote.block());
-        if (link == null
-                || link.header().descent().proposer() != turn.leader()
-                || node.load().isCongested(seat.now())) return;
+        long floor = Math.max(notarizedHeight, vote.height() - LockStride.BLOCKS);
+        notarizedHeight = vote.height();
+        Link top = tree.get(vote.block());
+        if (top == null || node.load().isCongested(seat.now())) return;
+        for (Link link = tree.get(top.header().parent());
+                link != null && link.height() > floor && link.signature() != null && top.signature() != null;
+                link = tree.get(link.header().parent())) {
+            timeBatches(link, seat.now() - Math.max(0, top.proposedNanos() - link.proposedNanos()));
+        }
+        timeBatches(top, seat.now());
+    }
+
+    private void timeBatches(Link link, long notarizedNanos) {
+        if (link.header().descent().proposer() != turn.leader()) return;
         List<Pooled> batches = link.header().batches().stream()
                 .flatMap(hash -> Stream.ofNullable(node.batches().get(hash)))
                 .toList();
-        if (turn.slow().notarized(batches, seat.now())) node.health().demote(seat.peer(turn.leader()), seat.now());
+        if (turn.slow().notarized(batches, notarizedNanos)) node.health().demote(seat.peer(turn.leader()), seat.now());
     }
 
     void executed(BlockHeader block, long wasteBytes) {

@@ -36,6 +36,17 @@ class LoadTest {
     }
 
     @Test
+    void distantSitesCarryMoreButOnlyWithinHalfTheLeadersWindow() {
+        load.carries(50 * MILLI, 8 << 20);
+        load.inFlight(2 << 20, 0);
+        assertFalse(load.isCongested(0));
+
+        load.carries(50 * MILLI, 3 << 20);
+        load.inFlight(2 << 20, 0);
+        assertTrue(load.isCongested(0));
+    }
+
+    @Test
     void congestionBeginsBelowTheNarrowestWindowAndOutlastsADip() {
         load.inFlight(InFlight.ASSURED_BYTES / 4, 0);
         assertFalse(load.isCongested(0));

@@ -1,0 +1,102 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.ChainHead;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.RogueGateway;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Traffic;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Thirteen members in five sites that are 12 to 65 ms apart order the bytes of 200,000 transfers a second, and all the
+/// members of one site go dark. Neighbouring seats share a site, which is the worst order.
+class DarkSiteTest {
+    private static final int[][] ROUND_TRIP_MILLIS = {
+        {0, 12, 25, 55, 65}, {12, 0, 30, 50, 64}, {25, 30, 0, 30, 40}, {55, 50, 30, 0, 25}, {65, 64, 40, 25, 0}
+    };
+    private static final int SITES = ROUND_TRIP_MILLIS.length;
+    private static final long BYTES_PER_SECOND = 8_000_000;
+
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(13).banks(SITES + 1).found();
+    private final Map<String, Integer> sites = new HashMap<>();
+
+    @ParameterizedTest(name = "{0}, site {1}")
+    @CsvSource({"aaabbbcccddee, a, 0", "aaabbbcccddee, b, 1", "eecccaaabbbdd, c, 1"})
+    void itCostsOneViewChangeIfItLeadsAndOtherwiseNone(String siteBySeat, char dark, int viewChanges) {
+        start(siteBySeat);
+        consortium.runFor(ofMillis(600));
+        var small = consortium.banks().subList(0, SITES);
+        var traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(small, 100);
+        RogueGateway giant = consortium.turnRogue(consortium.bank(SITES));
+        keepSending(giant, consortium.chain().headOf(giant.bank()));
+        consortium.runFor(ofMillis(300));
+        long view = consortium.view();
+
+        consortium
+                .network()
+                .isolate(consortium.members().stream()
+                        .filter(member -> siteOf(member.name()) == dark - 'a')
+                        .toList());
+        Duration until = consortium.now().plusMillis(400);
+        consortium.runFor(ofMillis(700));
+
+        assertEquals(viewChanges, consortium.view() - view);
+        for (SimBank bank : small) {
+            Duration longest = traffic.waitAt(1, bank, Duration.ZERO, until);
+            assertTrue(longest.toMillis() < 300, () -> "a transfer waited " + longest);
+        }
+    }
+
+    private void start(String siteBySeat) {
+        for (int seat = 0; seat < siteBySeat.length(); seat++)
+            sites.put(consortium.members().get(seat).name(), siteBySeat.charAt(seat) - 'a');
+        for (SimBank bank : consortium.banks())
+            bank.gateways().forEach(gateway -> sites.put(gateway.name(), bank.index() % SITES));
+        Arrays.stream(ROUND_TRIP_MILLIS)
+                .flatMapToInt(Arrays::stream)
+                .filter(millis -> millis > 0)
+                .distinct()
+                .forEach(millis -> consortium
+                        .network()
+                        .delay(
+                                envelope -> ROUND_TRIP_MILLIS[siteOf(envelope.from())][siteOf(envelope.to())] == millis,
+                                ofMillis(millis).dividedBy(2)));
+        consortium.startAll();
+        consortium.awaitService();
+    }
+
+    /// The large bank's machine comes later, and is in the first.
+    private int siteOf(String host) {
+        return sites.getOrDefault(host, 0);
+    }
+
+    /// Its transfers are large, and cheap to decline.
+    private void keepSending(RogueGateway giant, ChainHead head) {
+        var account = new AccountId(giant.bank(), 1);
+        var reference = Reference.of(new byte[Reference.MAX_BYTES]);
+        var transfer = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, reference, false);
+        Batch batch = giant.sign(head, Collections.nCopies(500, transfer));
+        giant.submit(batch, consortium.members());
+        consortium.after(
+                ofNanos(batch.sizeBytes() * 1_000_000_000L / BYTES_PER_SECOND),
+                () -> keepSending(giant, requireNonNull(head.after(batch))));
+    }
+}
