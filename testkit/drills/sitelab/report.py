@@ -69,7 +69,8 @@ def _threads(run: Run) -> list[str]:
         return [f"{title} {sum(kinds.values()):.2f}: {_listed(shown, '.2f')}"] if names else []
 
     return [*row("a watcher", unseated("watcher"), True), *row("a standby", unseated("standby"), True),
-            *row("all gateways and load", unseated("gateway", "bench"), False), *row("a member", _steady_members(run), True)]
+            *row("all gateway processes", unseated("gateway"), False), *row("all of bench", unseated("bench"), False),
+            *row("a member", _steady_members(run), True)]
 
 
 def _timeline(run: Run) -> list[str]:
