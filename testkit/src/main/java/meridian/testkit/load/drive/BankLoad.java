@@ -60,10 +60,17 @@ final class BankLoad {
     }
 
     private void sendDue(long nowNanos) {
-        for (Run next; door.isFree() && (next = takeDue(nowNanos)) != null; ) {
+        for (Run next; door.isFree() && !gathers(nowNanos) && (next = takeDue(nowNanos)) != null; ) {
             var reply = new Reply(this, next.firstSequence(), next.count(), next.followsOpenAttempt());
             door.send(traffic, next.firstSequence(), next.count(), reply);
         }
+    }
+
+    /// Where refusals are final the load stays open, and takes no notice of the waits.
+    private boolean gathers(long nowNanos) {
+        long last = (long) nextSequence + pace.maxPerRequest() - 1;
+        boolean fillsACall = last < traffic.count(index) && traffic.dueNanos(index, (int) last) <= nowNanos;
+        return pace.retryRefused() && pace.maxPerRequest() > 1 && !fillsACall && door.isGathering();
     }
 
     /// New transfers wait behind those that are sent again, unless refusals are final and the load must stay open.

@@ -12,6 +12,11 @@ public interface Door {
     /// Whether it can take a request now. While it cannot, what is due waits, and that time counts.
     boolean isFree();
 
+    /// Whether a call that has room for more transfers had better wait for them. That counts as part of their wait.
+    default boolean isGathering() {
+        return false;
+    }
+
     /// Sends consecutive transfers of the bank. Some thread later fills in the reply and closes it.
     void send(Traffic traffic, int firstSequence, int count, Reply reply);
 

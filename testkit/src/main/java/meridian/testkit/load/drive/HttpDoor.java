@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.Answer;
@@ -25,7 +25,11 @@ final class HttpDoor implements Door {
 
     private static final int MAX_PER_REQUEST = 10_000;
 
+    /// How many calls one wait is divided among. Then 64 connections last through a wait of twenty times the usual.
+    private static final int CALLS_IN_A_WAIT = 16;
+
     private static final class Call {
+        final long sentNanos = System.nanoTime();
         final HttpGateway.Transfers transfers;
         final Reply reply;
         final BitSet tried = new BitSet();
@@ -42,7 +46,7 @@ final class HttpDoor implements Door {
     private final Await await;
 
     // Guarded by this.
-    private final Set<Call> open = new LinkedHashSet<>();
+    private final SequencedSet<Call> open = new LinkedHashSet<>();
     private int current;
     private long servedNanos;
     private boolean hasMoved;
@@ -56,6 +60,15 @@ final class HttpDoor implements Door {
     @Override
     public boolean isFree() {
         return current().isFree();
+    }
+
+    /// Calls that left as early as they could would take every connection in the first part of a wait. All transfers
+    /// that are due in the rest of it would then wait twice.
+    @Override
+    public synchronized boolean isGathering() {
+        if (open.isEmpty()) return false;
+        long now = System.nanoTime();
+        return now - open.getLast().sentNanos < (now - open.getFirst().sentNanos) / CALLS_IN_A_WAIT;
     }
 
     @Override
