@@ -18,6 +18,7 @@ public final class Fields {
     private final @Nullable String[] texts;
     private final int[] maxLengths;
     private @Nullable Invalid fault;
+    private boolean metOnlyKnownNames = true;
 
     public Fields(List<String> names) {
         this.names = names;
@@ -40,12 +41,14 @@ public final class Fields {
         fault = null;
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             fault = new Invalid("not_an_object", "expected a JSON object with the fields " + names);
+            metOnlyKnownNames = false;
             parser.skipChildren();
             return;
         }
         for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
             JsonToken kind = parser.nextToken();
             int slot = names.indexOf(name);
+            if (slot < 0 || kind.isStructStart()) metOnlyKnownNames = false;
             if (slot < 0) fail("unknown_field", "the only fields are " + names);
             else if (kinds[slot] != null) fail("repeated_field", "'" + name + "' is given twice");
             else keep(slot, kind, parser);
@@ -62,6 +65,11 @@ public final class Fields {
 
     private void fail(String reason, String message) {
         if (fault == null) fault = new Invalid(reason, message);
+    }
+
+    /// In all the values that it has read, at any depth.
+    boolean metOnlyKnownNames() {
+        return metOnlyKnownNames;
     }
 
     public void requireWellFormed() {

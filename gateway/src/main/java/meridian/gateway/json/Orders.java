@@ -49,8 +49,7 @@ public final class Orders {
         return one;
     }
 
-    private void readAll(JsonParser parser, OrderForm form, Vocabulary vocabulary) {
-        var fields = new Fields(form.fields());
+    private void readAll(JsonParser parser, Fields fields, OrderForm form, Vocabulary vocabulary) {
         if (!isArray) readElement(parser, fields, form, vocabulary);
         while (isArray && parser.nextToken() != JsonToken.END_ARRAY) readElement(parser, fields, form, vocabulary);
         if (parser.nextToken() != null) throw new Invalid("malformed_json", "there is more after the JSON value");
@@ -59,16 +58,24 @@ public final class Orders {
 
     /// Reads a body, and throws [Invalid] if it is not JSON or has too many elements.
     public static Orders read(byte[] body, OrderForm form, Vocabulary vocabulary) {
-        try (JsonParser parser = Bodies.parser(body)) {
-            JsonToken first = parser.nextToken();
-            if (first == null) throw new Invalid("malformed_json", "the body is empty");
-            var orders = new Orders(
-                    vocabulary.bank(), 1 + body.length / TYPICAL_ELEMENT_BYTES, first == JsonToken.START_ARRAY);
-            orders.readAll(parser, form, vocabulary);
-            return orders;
+        var fields = new Fields(form.fields());
+        try {
+            return Bodies.read(
+                    body,
+                    parser -> read(parser, body.length, fields, form, vocabulary),
+                    _ -> fields.metOnlyKnownNames());
         } catch (JacksonException e) {
             throw new Invalid("malformed_json", "the body is not JSON: " + e.getOriginalMessage());
         }
+    }
+
+    private static Orders read(JsonParser parser, int bodyBytes, Fields fields, OrderForm form, Vocabulary vocabulary) {
+        JsonToken first = parser.nextToken();
+        if (first == null) throw new Invalid("malformed_json", "the body is empty");
+        var orders =
+                new Orders(vocabulary.bank(), 1 + bodyBytes / TYPICAL_ELEMENT_BYTES, first == JsonToken.START_ARRAY);
+        orders.readAll(parser, fields, form, vocabulary);
+        return orders;
     }
 
     public boolean isArray() {
