@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.server.process.LastingLogs;
 
@@ -38,15 +39,15 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
     private static final String ZGC = "-XX:+UseZGC";
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
-    /// Both compilers inline less, so that they get through a process's hot code sooner on a small share of a core.
-    /// Their
+    /// The optimising compiler inlines less, which halves its work.
+    private static final List<String> CHEAP_OPTIMISING =
+            List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=6");
+
+    /// So does the quick one, so that both get through a process's hot code sooner on a small share of a core. Their
     /// thresholds stay as usual: higher ones leave code that runs once a block slow for many minutes.
-    private static final List<String> CHEAP_COMPILING = List.of(
-            "-XX:C1MaxInlineSize=10",
-            "-XX:C1InlineStackLimit=2",
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=1000",
-            "-XX:MaxInlineLevel=6");
+    private static final List<String> CHEAP_COMPILING = Stream.concat(
+                    Stream.of("-XX:C1MaxInlineSize=10", "-XX:C1InlineStackLimit=2"), CHEAP_OPTIMISING.stream())
+            .toList();
 
     /// For a watcher, which keeps nobody waiting. The compilers wait for five and ten times their usual counts, at
     /// which
@@ -221,6 +222,8 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
         flags.addAll(
                 List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
         if (kind != ProcessKind.WATCHER) flags.addAll(COMPILE_RARE_BRANCHES);
+        // With HTTP, TLS and JSON it has twice the hot code of a program that uses the SDK.
+        if (kind == ProcessKind.GATEWAY) flags.addAll(CHEAP_OPTIMISING);
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);
         return flags;
     }
