@@ -14,6 +14,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.node.HeapLabel;
+import meridian.server.process.LateNiceness;
 import meridian.transport.process.StartupException;
 
 /// The command line that runs one of a cluster's processes.
@@ -56,6 +57,10 @@ final class JavaCommand {
         words.addAll(own.leaveOf(ours));
         if (Files.isWritable(cluster.folderOf(process)))
             words.add("-Dmeridian.listening=" + cluster.listeningFileOf(process));
+        List<ProcessKind> kinds =
+                cluster.processesOn(process.host()).stream().map(Entry::kind).toList();
+        int lateNiceness = Priority.lateNiceness(process.kind(), kinds, Machine.current());
+        if (lateNiceness > 0) words.add("-D" + LateNiceness.STEPS + "=" + lateNiceness);
         words.addAll(unpackedLibraries());
         words.addAll(OwnFlags.wordsIn(variable));
         words.addAll(List.of("-cp", classPath(isDrill ? "testkit" : "product")));

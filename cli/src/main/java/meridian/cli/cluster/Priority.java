@@ -7,12 +7,13 @@ import java.time.Duration;
 import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
 
-/// Each role's fixed share of a host that is short of CPU.
+/// Each role's share of a host that is short of CPU.
 final class Priority {
     static final int BACKGROUND = 19;
 
     /// A gateway process talks to every member for each of its banks, which an even share of the CPU cannot carry.
-    private static final int STARVED_NODE = 7;
+    /// Nor could it refuse an overload in time, while the nodes work on what it has let in.
+    private static final int YIELDING_NODE = 7;
 
     /// A host's watchers together weigh as much as this many members.
     private static final double WATCHERS_WEIGHT = 2.5;
@@ -28,13 +29,23 @@ final class Priority {
     static int niceness(Cluster cluster, Entry process) {
         if (process.kind() == ProcessKind.GATEWAY) return 0;
         List<Entry> neighbours = cluster.processesOn(process.host());
-        int node = Machine.current().isStarvedBy(neighbours.size()) ? STARVED_NODE : 0;
+        int node = Machine.current().isStarvedBy(neighbours.size()) ? YIELDING_NODE : 0;
         if (process.kind() != ProcessKind.WATCHER) return node;
         long watchers = neighbours.stream()
                 .filter(other -> other.kind() == ProcessKind.WATCHER)
                 .count();
         long steps = Math.round(Math.log(watchers / WATCHERS_WEIGHT) / Math.log(WEIGHT_PER_STEP));
         return Math.clamp(node + steps, node, BACKGROUND);
+    }
+
+    /// What the process adds to its [#niceness] by itself, once its start is over.
+    ///
+    /// @param neighbours the host's processes, this one included
+    static int lateNiceness(ProcessKind kind, List<ProcessKind> neighbours, Machine machine) {
+        boolean crowdsAGateway = kind != ProcessKind.GATEWAY
+                && neighbours.contains(ProcessKind.GATEWAY)
+                && !machine.isRoomyFor(neighbours.size());
+        return crowdsAGateway && !machine.isStarvedBy(neighbours.size()) ? YIELDING_NODE : 0;
     }
 
     static void yieldSession(Process background) throws InterruptedException {

@@ -24,6 +24,7 @@ public record Launch(Path settings, @Nullable Path data) {
         Thread.setDefaultUncaughtExceptionHandler(Fatal::stop);
         announceListening(start.apply(parse(arguments)));
         HeapToucher.start();
+        LateNiceness.start();
         Thread.currentThread().join();
     }
 
