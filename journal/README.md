@@ -25,6 +25,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 ## Membership and liars
 
+- [governors-and-participants](governors-and-participants.md): Two classes of bank, quotas, and acts through a gateway.
+- [committee-size](committee-size.md): The governors order a size, and the members carry it out.
 - [member-changes](member-changes.md): Changing the committee.
 - [change-of-epoch](change-of-epoch.md): What a swap costs, and an outage inside one.
 - [seat-placement](seat-placement.md): Spreading the seats over sites and machines.
@@ -39,6 +41,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 ## The ledger and its storage
 
+- [opening-many-accounts](opening-many-accounts.md): Opening a ledger from a very large file.
+- [snapshots-of-changes](snapshots-of-changes.md): A replay that does not grow with the accounts.
+- [freeing-files](freeing-files.md): Deleting a large file holds up the signing record.
 - [execution](execution.md): The cost of execution.
 - [speculation](speculation.md): Executing a block before it is final.
 - [state-tree](state-tree.md): The tree over all balances.
@@ -68,6 +73,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [day-index](day-index.md): Reports from running totals and an index.
 - [bulk-commands](bulk-commands.md): A million rows from the command line.
 - [one-identity](one-identity.md): One identity for a pacs.008 transaction. It supersedes the bugs' entries on moved debtors, marks, spacings and twins.
+- [ask-then-pay](ask-then-pay.md): Messages between banks, and one credit with no second operation.
+- [hosting-banks](hosting-banks.md): Hundreds of banks in one gateway process.
+- [feeds-by-bank](feeds-by-bank.md): Feeds for a thousand banks.
 - [routing-by-qualifiers](routing-by-qualifiers.md): Which customer a message means.
 - [answers-by-the-call](answers-by-the-call.md): `replayed` and `refused` speak of the call. It supersedes that part of true-answers.
 - [gateways-come-and-go](gateways-come-and-go.md): A gateway hands over, and does not take back.
