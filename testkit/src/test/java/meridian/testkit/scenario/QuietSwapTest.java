@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import meridian.protocol.act.Change;
@@ -15,6 +16,7 @@ import meridian.protocol.act.Proposal;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Finding;
+import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.proof.RosterPages;
 import meridian.protocol.roster.Parameter;
@@ -38,8 +40,18 @@ class QuietSwapTest {
                 .parameter(Parameter.SILENCE_MILLIS, 500)
                 .start();
         SimNode leader = consortium.leader();
-        consortium.startTraffic(800);
-        var _ = consortium.network().delay(sent -> sent.isTo(leader) && endsEpoch(sent.message()), ofMillis(40));
+        consortium.startTraffic(400);
+        var isAhead = new AtomicBoolean();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof ConsensusMessage.Proposal proposal
+                    && proposal.header().epoch() == 2) isAhead.set(true);
+        });
+        var _ = consortium
+                .network()
+                .delay(
+                        sent -> sent.isTo(leader)
+                                && (endsEpoch(sent.message()) || (isAhead.get() && sent.carries(FollowMessage.class))),
+                        ofMillis(50));
 
         consortium.voters().getLast().kill();
         consortium.awaitNextCommittee();
