@@ -12,6 +12,7 @@ import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Moment;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Role;
 import org.junit.jupiter.api.Test;
@@ -21,14 +22,16 @@ class LargestCommitteeTest {
     private static final int SEATS = Committee.MAX_SIZE;
     private static final int STANDBYS = 10;
 
-    private final Consortium ledger = new Consortium(
-            1,
-            SEATS + STANDBYS,
-            i -> List.of(
-                    i <= SEATS
-                            ? Consortium.plan(name(i), Role.CORE, new Location("a"))
-                            : Consortium.plan(name(i), Role.STANDBY, new Location("site-" + i))));
+    private final Consortium ledger = new Consortium(1, SEATS + 1, LargestCommitteeTest::nodesOf);
     private final SwapPlanner planner = new SwapPlanner(ledger.domain);
+
+    /// The last bank has all the standbys, since only so many can govern.
+    private static List<BankSecrets.NodePlan> nodesOf(int bank) {
+        if (bank <= SEATS) return List.of(Consortium.plan(name(bank), Role.CORE, new Location("a")));
+        return IntStream.rangeClosed(SEATS + 1, SEATS + STANDBYS)
+                .mapToObj(i -> Consortium.plan(name(i), Role.STANDBY, new Location("site-" + i)))
+                .toList();
+    }
 
     private static String name(int number) {
         return "node-of-the-savings-bank-" + number;

@@ -1,0 +1,54 @@
+# What made a dark site's swaps hurt
+
+## The problem
+
+On the national sites at 200,000/s, replacing three dark members kept waits over 200 ms for a second, and they reached 400 ms.
+
+## In the simulator
+
+Thirteen members on those sites, five banks at 200/s each, no CPU time, and site a paused. Cells are seeds 1, 2 and 3.
+The longest wait just before the swaps is about 143 ms.
+
+| | Epochs | Longest wait, ms | For how long some wait was over 200 ms |
+|---|---|---|---|
+| Release 3.0.0 | 3 | 326, 313, 205 | 140, 110, 30 |
+| One act for all three swaps | 1 | 298, 312, 202 | 110, 110, 10 |
+| And no view change after it | 1 | 215, 217, 201 | 30, 40, 10 |
+
+The view change was on nobody's list of suspects. The block that is proposed ahead has batches, so it bound its leader to be heard every 30 ms.
+A far leader enters the epoch after the others. Until then it sends void blocks of the old epoch, which they drop, and so it sends no beats.
+An epoch's first block now binds nobody. A leader that dies just then is found by the ordinary timeout. Our first tests of this passed without
+the fix: they held back the COMMITs, and the leader had the handover from a peer's offer of blocks.
+
+**One act makes at most f swaps,** so those who stay are a quorum and nobody waits for a cold newcomer. A member waits up to 600 ms for a
+complete act, and not at all if it complains of one member or there is one standby. Two members down are likewise replaced in one epoch.
+
+What is left, 75 to 85 ms over the wait before, is the [three trips](change-of-epoch.md#the-floor) of an epoch's end. That is a
+thousandth of a minute's transfers, so we left it.
+
+## What the simulator cannot show
+
+These came from reading the path. Sizes and times are for 1,000 banks. Times are medians of 21 in a cold JVM on a very busy machine,
+so they give only the order. None has been measured as a gain in waits.
+
+| At each swap | Before | Now | Cost |
+|---|---|---|---|
+| Each member wrote its pinned roster on the execution thread | Two syncs, 5 ms | On another thread, unless a key changed | A crash may leave the last committee in that file |
+| Each member and gateway built the roster's indexes again | 7 ms | 0.01 ms | None |
+| Each gateway fetched the roster | 176,973 bytes | 1,125, for a question of 1,064 | Both ends hash the pages when banks or nodes change |
+| Each gateway dialled the newcomers, which meanwhile fetched all batches from the leader | At the handover | As soon as a member is gone | From then on, idle connections to every standby |
+
+None of them sends anything while the seats are filled, or touches a read of a balance. A planned swap and a larger committee give
+gateways no warning, so they still dial at the handover.
+
+For the roster, a node could have kept recent rosters and sent true differences. Pages of 32 need no memory of the asker, and also serve one that
+starts from the genesis or from an old file.
+
+## On real JVMs
+
+`testkit/drills/sites national --rate 20000 --fault dark` on one 32-core machine, three runs with the changes switched off and three with them, in
+turn. The machine was saturated, with medians over 300 ms, and its host withheld up to 16 cores. So the waits say nothing. The three swaps took one epoch in every
+run with the changes. Without them they took three, over 2.4 and 3.2 s, and none came in the most starved run. No answer was wrong.
+
+We did not warm standbys by running the ordering code on them. With ten members staying and nine needed, a cold newcomer only delays the
+return to three trips. Whether that holds at 200,000/s needs separate machines.
