@@ -7,6 +7,7 @@ import java.time.Duration;
 import meridian.protocol.committee.Peer;
 import meridian.testkit.simulation.machine.Machine;
 import meridian.testkit.simulation.machine.SimProcess;
+import meridian.testkit.simulation.machine.Tally;
 import meridian.testkit.simulation.machine.Trace;
 import meridian.testkit.simulation.network.Endpoint;
 import meridian.testkit.simulation.network.Named;
@@ -60,6 +61,10 @@ public abstract class Host implements Named {
 
     public int site() {
         return machine.site();
+    }
+
+    public Tally tally() {
+        return machine.processor().tally();
     }
 
     public boolean isUp() {

@@ -37,7 +37,9 @@ import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.ResultCertificate;
 import meridian.testkit.invariant.Banks;
+import meridian.testkit.simulation.machine.MeteredSignatures;
 import meridian.testkit.simulation.machine.SimProcess;
+import meridian.testkit.simulation.machine.Tally;
 import meridian.testkit.simulation.network.Endpoint;
 import org.jspecify.annotations.Nullable;
 
@@ -255,13 +257,16 @@ public final class SimGateway extends Host {
                         life.loop("index"),
                         height -> world.checker().banks().indexed(name(), height))
                 : index.reopen(life.loop("index"));
-        index.early().syncOn(life.loop("early")::post);
+        index.early().syncOn(sync -> {
+            tally().add(Tally.Deed.SYNCS, 1);
+            life.loop("early").post(sync);
+        });
         connections = network;
         var environment = new Environment(
                 founding.genesis,
                 roster,
                 List.of(),
-                founding.scheme,
+                new MeteredSignatures(founding.scheme, machine.processor()),
                 bank,
                 world.tuning().client().withSpare(spare),
                 life.loop("gateway"),

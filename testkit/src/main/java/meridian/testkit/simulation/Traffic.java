@@ -27,7 +27,12 @@ public final class Traffic {
     private static final int RECENT = 40;
     private static final long TYPICAL_AMOUNT = 300;
 
-    private record Sent(Payment payment, long atNanos) {}
+    public record Sent(Payment payment, long atNanos) {
+        /// One without a certificate counts as waiting for ever.
+        public long waitNanos() {
+            return payment.isCertified() ? payment.answeredNanos() - atNanos : Long.MAX_VALUE;
+        }
+    }
 
     private final Consortium consortium;
     private final Mix mix;
@@ -78,16 +83,19 @@ public final class Traffic {
                 .toList();
     }
 
-    /// The wait that this share of a bank's payments did not exceed, among those sent in a span of simulated time. One
-    /// without a certificate counts as waiting for ever.
+    /// The wait that this share of a bank's payments did not exceed, among those sent in a span of simulated time.
     public Duration waitAt(double share, SimBank bank, Duration from, Duration to) {
-        long[] waits = sentBy(bank).stream()
-                .filter(each -> each.atNanos >= from.toNanos() && each.atNanos < to.toNanos())
-                .mapToLong(each ->
-                        each.payment.isCertified() ? each.payment.answeredNanos() - each.atNanos : Long.MAX_VALUE)
+        long[] waits = sentBetween(bank, from, to).stream()
+                .mapToLong(Sent::waitNanos)
                 .sorted()
                 .toArray();
         return Duration.ofNanos(waits[(int) Math.ceil(share * waits.length) - 1]);
+    }
+
+    public List<Sent> sentBetween(SimBank bank, Duration from, Duration to) {
+        return sentBy(bank).stream()
+                .filter(each -> each.atNanos >= from.toNanos() && each.atNanos < to.toNanos())
+                .toList();
     }
 
     private void scheduleCall(SimBank bank, double perSecond) {

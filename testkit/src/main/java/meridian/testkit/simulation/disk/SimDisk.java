@@ -5,6 +5,7 @@ import java.util.List;
 import meridian.replica.port.Disk;
 import meridian.testkit.simulation.machine.Processor;
 import meridian.testkit.simulation.machine.SimProcess;
+import meridian.testkit.simulation.machine.Tally;
 import org.jspecify.annotations.Nullable;
 
 /// A process's view of one folder of a [Volume].
@@ -71,7 +72,9 @@ final class SimDisk implements Disk {
     private void beforeSync() {
         beforeChange();
         long nanos = volume.beginSync();
-        if (process != null) process.machine().scheduler().block(nanos);
+        if (process == null) return;
+        process.machine().processor().tally().add(Tally.Deed.SYNCS, 1);
+        process.machine().scheduler().block(nanos);
     }
 
     private final class Handle implements File {

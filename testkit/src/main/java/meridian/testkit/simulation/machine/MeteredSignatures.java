@@ -32,6 +32,7 @@ public record MeteredSignatures(SignatureScheme scheme, Processor processor) imp
 
     @Override
     public boolean verify(PublicKey key, byte[] message, Signature signature) {
+        processor.tally().add(Tally.Deed.CHECKS, 1);
         processor.work(processor.costs().verifying());
         return scheme.verify(key, message, signature);
     }

@@ -4,6 +4,7 @@ package meridian.testkit.simulation.machine;
 /// threads that are busy share the cores equally, as under an operating system's time slices.
 public final class Processor {
     private final Scheduler scheduler;
+    private final Tally tally = new Tally();
     private Costs costs = Costs.FREE;
     private double cores = Double.POSITIVE_INFINITY;
     private double stretch = 1;
@@ -22,12 +23,17 @@ public final class Processor {
         return cores < Double.POSITIVE_INFINITY;
     }
 
+    public Tally tally() {
+        return tally;
+    }
+
     public Costs costs() {
         return costs;
     }
 
     /// Charges the running task for this much time on a core.
     public void work(long nanos) {
+        tally.add(Tally.Deed.WORK_NANOS, nanos);
         scheduler.block((long) (nanos * stretch));
     }
 

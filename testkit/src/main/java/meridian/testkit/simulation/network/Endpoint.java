@@ -18,6 +18,7 @@ public final class Endpoint implements Network {
     /// A peer has two links when two processes claim its identity.
     final Map<Peer, List<Link>> links = new LinkedHashMap<>();
 
+    final SocketThreads threads = new SocketThreads();
     Receiver receiver = (_, _) -> {};
     private final SimNetwork network;
     private boolean closed;

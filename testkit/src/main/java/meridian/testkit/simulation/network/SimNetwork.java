@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -25,6 +26,7 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.machine.Processor;
 import meridian.testkit.simulation.machine.Scheduler;
 import meridian.testkit.simulation.machine.SimProcess;
+import meridian.testkit.simulation.machine.Tally;
 import meridian.testkit.simulation.machine.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,11 @@ public final class SimNetwork {
         void apply(Envelope envelope, Consumer<Message> pass);
     }
 
+    /// The one-way delay between two different sites.
+    public interface Distances {
+        Duration between(int site, int otherSite);
+    }
+
     /// The last message sent, which a broadcast repeats, and what its receivers will decode.
     private record Encoded(
             Endpoint sender, Message original, @Nullable Message decoded, int bytes) {}
@@ -51,6 +58,9 @@ public final class SimNetwork {
     private final List<Interference> inForce = new ArrayList<>();
     private List<Rule> rules = List.of();
     private Weather weather = Weather.CALM;
+    private Distances distances = (_, _) -> weather.betweenSites();
+    private ObjIntConsumer<Message> meter = (_, _) -> {};
+    private boolean hasSocketThreads;
     private @Nullable Encoded last;
     private long fingerprint;
     private long messages;
@@ -80,6 +90,22 @@ public final class SimNetwork {
 
     public void setWeather(Weather next) {
         weather = next;
+    }
+
+    /// In place of the weather's one distance.
+    public void setDistances(Distances next) {
+        distances = next;
+    }
+
+    /// Shows it every message with its size, once for each receiver.
+    public void meter(ObjIntConsumer<Message> next) {
+        meter = next;
+    }
+
+    /// Has a node with limited cores read and write each connection on the loop that does so in production. Otherwise
+    /// each lane has one reader, and the sending task does the writing.
+    public void useSocketThreads() {
+        hasSocketThreads = true;
     }
 
     /// Cuts these machines off from all the others, both ways.
@@ -154,9 +180,9 @@ public final class SimNetwork {
     }
 
     void send(Endpoint sender, List<Link> links, Message original) {
-        Message message;
+        Encoded encoded;
         try {
-            message = encode(sender, original).decoded;
+            encoded = encode(sender, original);
         } catch (AssertionError violation) {
             // The sender may be inside a future's callback, which would swallow it.
             scheduler.at(0, () -> {
@@ -164,13 +190,30 @@ public final class SimNetwork {
             });
             throw violation;
         }
-        if (message == null) return;
+        Message message = encoded.decoded;
+        if (message == null || links.isEmpty()) return;
+        if (!hasSocketThreads || !sender.process.machine().processor().isLimited()) {
+            write(sender, links, message, encoded.bytes);
+            return;
+        }
+        List<Link> receivers = List.copyOf(links);
+        sender.process
+                .loop(sender.threads.of(links.getFirst().to.identity, message.lane()))
+                .post(() -> {
+                    last = encoded;
+                    write(sender, receivers, message, encoded.bytes);
+                });
+    }
+
+    private void write(Endpoint sender, List<Link> links, Message message, int bytes) {
         Processor processor = sender.process.machine().processor();
-        if (processor.isLimited())
-            processor.work(links.size() * wireNanos(processor.costs(), message, sizeOf(message)));
+        processor.work(links.size() * wireNanos(processor.costs(), message, bytes));
         long departureNanos = scheduler.nowNanos();
         for (Link link : links) {
             messages++;
+            meter.accept(message, bytes);
+            processor.tally().add(Tally.Deed.FRAMES_SENT, 1);
+            processor.tally().add(Tally.Deed.BYTES_SENT, bytes);
             if (link.open) route(rules, 0, link, message, departureNanos);
         }
     }
@@ -213,7 +256,14 @@ public final class SimNetwork {
         boolean takesTime = receiver.machine().processor().isLimited();
         int bytes = takesTime ? sizeOf(message) : 0;
         Runnable read = () -> read(link, message, bytes, departureNanos);
-        carry(link, lane, takesTime ? () -> receiver.loop("network-" + lane).post(read) : () -> receiver.run(read));
+        carry(
+                link,
+                lane,
+                takesTime ? () -> receiver.loop(readerOf(link, message.lane())).post(read) : () -> receiver.run(read));
+    }
+
+    private String readerOf(Link link, Lane lane) {
+        return hasSocketThreads ? link.to.threads.of(link.from.identity, lane) : "network-" + lane.ordinal();
     }
 
     /// A message keeps its place in the link's queue until a thread of the receiver has read it.
@@ -222,6 +272,7 @@ public final class SimNetwork {
         // A message that waited behind a sync never left if its sender died first.
         if (!link.from.process.wasAliveAt(departureNanos)) return;
         Processor processor = link.to.process.machine().processor();
+        processor.tally().add(Tally.Deed.FRAMES_READ, 1);
         processor.work(wireNanos(processor.costs(), message, bytes));
         if (!link.to.receiver.wants(link.from.identity, message.lane())) return;
         if (carriesData(message)) processor.work(bytes * processor.costs().hashedByte());
@@ -245,10 +296,10 @@ public final class SimNetwork {
     /// A lane keeps the order in which messages leave. One that a task sends after a sync takes its place only when
     /// that sync is over, or it would hold up what the sender's other loops send meanwhile.
     private void carry(Link link, int lane, Runnable arrive) {
-        boolean local =
-                link.from.process.machine().site() == link.to.process.machine().site();
+        int from = link.from.process.machine().site();
+        int to = link.to.process.machine().site();
         long arrival = scheduler.nowNanos()
-                + (local ? WITHIN_SITE_NANOS : weather.betweenSites().toNanos())
+                + (from == to ? WITHIN_SITE_NANOS : distances.between(from, to).toNanos())
                 + dice.nextLong(weather.jitter().toNanos() + 1);
         if (dice.chance(weather.reordering())) {
             scheduler.at(arrival + dice.scale(WITHIN_SITE_NANOS, LONGEST_OVERTAKING_NANOS), arrive);

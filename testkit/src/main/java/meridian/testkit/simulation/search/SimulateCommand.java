@@ -9,6 +9,7 @@ import meridian.cli.Progress;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.csv.CsvOutput;
+import meridian.testkit.simulation.census.CensusCommand;
 import meridian.testkit.simulation.machine.Trace;
 import meridian.testkit.simulation.search.Counts.Measure;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Option;
 @AutoService(Subcommand.class)
 @Command(
         name = "simulate",
+        subcommands = CensusCommand.class,
         description = {
             "Run the production replica and gateway under simulated faults, checking every promise after every step.",
             "Each seed decides one consortium, its traffic and its faults. Prints CSV with what the seeds reached."
