@@ -41,9 +41,10 @@ Capacity differed between runs, from 130,000 to 260,000/s.
 | The same at niceness 0 | 2,505, 7,897 | 44% | 129 |
 | At niceness 0, with half the gateway's threads | 4,056, 10,147 | 72% | 218 |
 
-The first three changes are kept. [A patch](who-gets-the-cores.patch) runs the nodes at niceness 7 wherever they share few cores with a gateway. **It is not applied:** with it,
+The first three changes are kept. We then started the nodes at niceness 7 wherever they share few cores with a gateway. With that patch,
 11 processes on six cores took 17 and 19 s to resume after a blackout, against 12 to 14 before, though other changes lay between those runs. The promise of 10 s comes first.
-Still to build: nodes that start at 0, and give way only after half a minute.
+So nodes start at 0, and give way 20 s after they listen. The launcher has ended by then, so each does it itself: for every thread, and for its session if it
+has one of its own, since Linux may share the CPU between sessions first.
 
 With the patch and the release's new compiler flags, the whole drill of 60 s passed twice. Refusals had a p99 of 25 and 36 ms, with 104% and 114% of capacity certified. The first
 run's capacity was taken on a cold cluster, so it offered only 5.5 times the later one. An independent load of 650,000/s had a p99 of 23 ms.
