@@ -8,38 +8,32 @@ import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import meridian.protocol.flow.Pacer;
-import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.Lane;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Reader;
 import meridian.transport.io.IoThreads;
 import meridian.transport.loop.ThreadLoop;
 
 /// Listens, and lets strangers try a handshake. They stay on the lobby's threads until they have proved who they are,
-/// and their addresses share the lobby's room and its rate of handshakes fairly.
+/// and their addresses share the lobby's room fairly. The [Door] gives them their turns.
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure ends in the channel's close.
 final class Acceptor implements AutoCloseable {
+    /// Unless the roster's own callers are more.
     static final int MAX_UNAUTHENTICATED = 2048;
+
+    /// A writer and a spare, on three lanes.
+    private static final int CONNECTIONS_OF_A_BANK = 6;
 
     private static final int PREAMBLE_SECONDS = 3;
 
-    /// The burst lets every peer of a large consortium connect at once.
-    private static final int HANDSHAKES_PER_SECOND = 250;
-
-    private static final Duration HANDSHAKE_BURST = Duration.ofSeconds(8);
-    private static final Duration MAX_HANDSHAKE_WAIT = Duration.ofSeconds(5);
-
     private final Endpoint endpoint;
     private final Callers callers;
-    private final Commons<Object, Channel> unauthenticated = new Commons<>(MAX_UNAUTHENTICATED, IoThreads::hangUp);
-    private final ThreadLoop door = new ThreadLoop("door");
-    private final Pacer<Object> handshakes = new Pacer<>(
-            door,
-            new TokenBucket(HANDSHAKES_PER_SECOND, HANDSHAKE_BURST, door.nanoTime()),
-            MAX_UNAUTHENTICATED,
-            MAX_HANDSHAKE_WAIT);
+    private final Commons<Object, Channel> unauthenticated = new Commons<>(this::room, IoThreads::hangUp);
+    private final ThreadLoop loop = new ThreadLoop("door");
+    private final Door door = new Door(loop);
     private final Channel listener;
 
     Acceptor(Endpoint endpoint, Callers callers, InetSocketAddress address) {
@@ -48,7 +42,7 @@ final class Acceptor implements AutoCloseable {
         try {
             this.listener = endpoint.threads().lobby().listen(address, this::accept);
         } catch (RuntimeException e) {
-            door.close();
+            loop.close();
             throw e;
         }
     }
@@ -68,6 +62,14 @@ final class Acceptor implements AutoCloseable {
         });
     }
 
+    /// All of them call at once when this node restarts or takes a seat.
+    private long room() {
+        Roster roster = endpoint.directory().roster();
+        int expected = CONNECTIONS_OF_A_BANK * roster.banks().size()
+                + Lane.values().length * roster.nodes().size();
+        return Math.max(MAX_UNAUTHENTICATED, expected);
+    }
+
     /// One IPv6 host can use a whole /64.
     private static Object originOf(InetAddress address) {
         return address instanceof Inet6Address
@@ -78,7 +80,7 @@ final class Acceptor implements AutoCloseable {
     @Override
     public void close() {
         listener.close().awaitUninterruptibly();
-        door.close();
+        loop.close();
     }
 
     /// Reads a caller's [Preamble], and nothing more until it is the caller's turn.
@@ -86,6 +88,7 @@ final class Acceptor implements AutoCloseable {
         private final Channel channel;
         private final Object origin;
         private boolean introduced;
+        private boolean isKnown;
 
         Stranger(Channel channel, Object origin) {
             this.channel = channel;
@@ -100,22 +103,47 @@ final class Acceptor implements AutoCloseable {
             Preamble preamble = Reader.decode(bytes, Preamble::read);
             introduced = true;
             channel.config().setAutoRead(false);
-            door.post(() -> {
-                Runnable turnAway = () -> IoThreads.hangUp(channel);
-                if (!handshakes.submit(origin, () -> admit(preamble), turnAway)) turnAway.run();
-            });
+            loop.post(() -> door.knock(origin, preamble, new Turn(preamble)));
         }
 
-        private long admit(Preamble preamble) {
-            if (!channel.isOpen()) return 0;
-            IoThreads.execute(channel.eventLoop(), () -> {
-                if (!channel.isOpen()) return;
-                Connection.accept(
-                        endpoint, channel, preamble, () -> callers.owner(preamble.lane(), channel, this::leave));
-                channel.pipeline().remove(this); // This passes on the bytes that came behind the preamble.
-                channel.config().setAutoRead(true);
-            });
-            return 1;
+        private final class Turn implements Door.Caller {
+            private final Preamble preamble;
+
+            Turn(Preamble preamble) {
+                this.preamble = preamble;
+            }
+
+            @Override
+            public boolean isWaiting() {
+                return channel.isOpen();
+            }
+
+            @Override
+            public void begin() {
+                IoThreads.execute(channel.eventLoop(), () -> {
+                    loop.post(door::begun);
+                    if (channel.isOpen()) admit(preamble);
+                });
+            }
+
+            @Override
+            public void turnAway() {
+                IoThreads.hangUp(channel);
+            }
+        }
+
+        private void admit(Preamble preamble) {
+            Connection.accept(endpoint, channel, preamble, () -> callers.owner(preamble.lane(), channel, this::proved));
+            channel.pipeline().remove(this); // This passes on the bytes that came behind the preamble.
+            channel.config().setAutoRead(true);
+        }
+
+        /// Runs for each of the connection's streams.
+        private void proved(Peer peer) {
+            if (isKnown) return;
+            isKnown = true;
+            leave();
+            loop.post(() -> door.proved(peer));
         }
 
         void giveUp() {

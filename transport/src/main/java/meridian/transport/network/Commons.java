@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /// A resource that any number of strangers share. When it runs out, whoever holds most loses its oldest holding, so a
 /// modest user is never the one to pay. Thread-safe.
@@ -18,13 +19,18 @@ final class Commons<U, H> {
         long total;
     }
 
-    private final long capacity;
+    private final LongSupplier capacity;
     private final Consumer<H> evict;
     private final Map<U, Holdings<H>> users = new HashMap<>();
     private long total;
 
     /// `evict` is called under the lock, with a holding that no longer counts.
     Commons(long capacity, Consumer<H> evict) {
+        this(() -> capacity, evict);
+    }
+
+    /// For a capacity that changes.
+    Commons(LongSupplier capacity, Consumer<H> evict) {
         this.capacity = capacity;
         this.evict = evict;
     }
@@ -32,7 +38,7 @@ final class Commons<U, H> {
     /// Sets how much a holding takes now. Zero releases it.
     synchronized void hold(U user, H holding, long amount) {
         set(user, holding, amount);
-        while (total > capacity) {
+        while (total > capacity.getAsLong()) {
             var largest = users.entrySet().stream()
                     .max(Comparator.comparingLong(entry -> entry.getValue().total))
                     .orElseThrow();

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.flow.TokenBucket;
@@ -35,6 +36,7 @@ final class Endpoint {
 
     private volatile Directory directory;
     private volatile @Nullable Receiver receiver;
+    private volatile BooleanSupplier yields = () -> false;
     private volatile boolean closed;
 
     Endpoint(Hash ledger, Peer self, long session, TlsIdentity tls, NetworkThreads threads, Directory directory) {
@@ -77,6 +79,15 @@ final class Endpoint {
 
     Directory directory() {
         return directory;
+    }
+
+    void yieldWhile(BooleanSupplier isSpare) {
+        yields = isSpare;
+    }
+
+    /// Whether it dials as a spare gateway.
+    boolean yields() {
+        return yields.getAsBoolean();
     }
 
     void start(Receiver listener) {

@@ -18,7 +18,7 @@ record Handshake(Endpoint endpoint, Peer.Node callee, Lane lane, boolean fromGat
     }
 
     Preamble preamble() {
-        return new Preamble(lane, fromGateway);
+        return endpoint.yields() ? new Preamble(lane, Preamble.Kind.SPARE) : new Preamble(lane, fromGateway);
     }
 
     Hello ownHello() {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import meridian.protocol.chain.Limits;
@@ -85,6 +86,13 @@ public final class TlsNetwork implements Network, AutoCloseable {
     /// Has it dial only these nodes, and those that have dialled in. Any other is as one that cannot be reached.
     public void dialOnly(Predicate<Peer.Node> these) {
         wanted = these;
+    }
+
+    /// Has a gateway's handshakes wait for those of other banks' writers while this holds, which it may only under
+    /// version 3 of the rules. It is asked on any thread.
+    public TlsNetwork yieldingWhile(BooleanSupplier isSpare) {
+        endpoint.yieldWhile(isSpare);
+        return this;
     }
 
     /// The core and standby nodes that have a connection to this one.
