@@ -63,6 +63,7 @@ public final class HostedGateway implements AutoCloseable {
     private PublicKey gatewayKey;
     private boolean closed;
     private volatile boolean hasClosed;
+    private volatile boolean standsBy;
     private @Nullable CompletableFuture<?> leaving;
 
     HostedGateway(
@@ -80,7 +81,8 @@ public final class HostedGateway implements AutoCloseable {
         // The given one is the same object for all banks of a process.
         known = kept.equals(genesis.roster()) || listsTheSame(kept, given) ? given : kept;
         Roster roster = known;
-        connect = (key, current) -> TlsNetwork.forGateway(place.lanes(), genesis.hash(), bank, key, current);
+        connect = (key, current) -> TlsNetwork.forGateway(place.lanes(), genesis.hash(), bank, key, current)
+                .yieldingWhile(this::yieldsToWriters);
         gatewayKey = config.gatewayKey().key();
         network = connect.apply(config.gatewayKey(), roster);
         var environment = new Environment(
@@ -223,6 +225,10 @@ public final class HostedGateway implements AutoCloseable {
         return one.nodes().equals(other.nodes()) && one.banks().equals(other.banks());
     }
 
+    private boolean yieldsToWriters() {
+        return standsBy && gateway.hasNewForms();
+    }
+
     private void crashed(Throwable cause) {
         gateway.stop();
         report(cause);
@@ -256,7 +262,8 @@ public final class HostedGateway implements AutoCloseable {
 
         @Override
         public void stateChanged(GatewayState state) {
-            hasRole |= state == GatewayState.WRITING || state == GatewayState.SPARE || state == GatewayState.SUPERSEDED;
+            standsBy = state == GatewayState.SPARE || state == GatewayState.SUPERSEDED;
+            hasRole |= state == GatewayState.WRITING || standsBy;
             if (hasRole && gateway.hasProvenRoster()) opened.complete(null);
         }
 
