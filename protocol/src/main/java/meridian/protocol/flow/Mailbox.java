@@ -50,6 +50,7 @@ public final class Mailbox<S> {
     private long turn;
     private long added;
     private long heldBytes;
+    private SharedRoom room = SharedRoom.UNBOUNDED;
 
     public Mailbox(Loop loop, long shareBytes, Duration maxWait) {
         this(loop, _ -> shareBytes, maxWait);
@@ -60,6 +61,12 @@ public final class Mailbox<S> {
         this.loop = loop;
         this.shareBytes = shareBytes;
         this.maxWaitNanos = maxWait.toNanos();
+    }
+
+    /// Bounds all senders' bytes together too. Call it before the mailbox is used.
+    public synchronized Mailbox<S> within(SharedRoom shared) {
+        room = shared;
+        return this;
     }
 
     /// Has the loop run the task in its turn, and says whether there was room for it.
@@ -87,7 +94,8 @@ public final class Mailbox<S> {
         long nowNanos = loop.nanoTime();
         synchronized (this) {
             Share share = shares.get(sender);
-            if ((share == null ? 0 : share.heldBytes) >= limitBytes) return false;
+            long ownBytes = share == null ? 0 : share.heldBytes;
+            if (ownBytes >= limitBytes || !room.admits(chargedBytes, ownBytes, heldBytes)) return false;
             if (share == null) {
                 share = new Share();
                 shares.put(sender, share);

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import meridian.protocol.agent.AgentEntry;
@@ -36,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 /// behind says that it is unavailable, so that the gateway asks another. One that was up to date and has lost the
 /// members still answers a read whose least height it has.
 public final class Reads implements Part {
-    private static final int MAX_OPEN_QUERIES_PER_BANK = 4096;
-
     /// A finding can fill most of a message, so a gateway that lacks more gets those first and asks again.
     private static final int HANDOVERS_BESIDE_A_FINDING = 16;
 
@@ -57,7 +54,7 @@ public final class Reads implements Part {
     private final ReadTurns toExecution;
     private final Map<Integer, TokenBucket> handoversByBank = new ConcurrentHashMap<>();
     private final Map<Integer, TokenBucket> agentsByBank = new ConcurrentHashMap<>();
-    private final AtomicIntegerArray openQueries = new AtomicIntegerArray(Roster.MAX_BANKS);
+    private final OpenQueries openQueries = new OpenQueries();
     private volatile boolean wasCurrent;
 
     /// Of the roster that was last asked for. On the execution loop.
@@ -70,7 +67,7 @@ public final class Reads implements Part {
         this.platform = platform;
         this.follower = follower;
         this.isCurrent = isCurrent;
-        this.toExecution = new ReadTurns(follower.loop(), MAX_OPEN_QUERIES_PER_BANK);
+        this.toExecution = new ReadTurns(follower.loop(), OpenQueries.MAX_PER_BANK);
         this.history = new HistoryReads(platform, follower);
         follower.listen(new FollowerListener() {
             @Override
@@ -120,7 +117,7 @@ public final class Reads implements Part {
             return;
         }
         var asker = new GatewayAsker(gateway, query);
-        if (openQueries.addAndGet(gateway.bank(), weightOf(query)) > MAX_OPEN_QUERIES_PER_BANK) asker.unavailable();
+        if (!openQueries.open(gateway.bank(), weightOf(query))) asker.unavailable();
         else dispatch(asker, query.question());
     }
 
@@ -377,7 +374,7 @@ public final class Reads implements Part {
         }
 
         private void close() {
-            openQueries.addAndGet(bank(), -weightOf(query));
+            openQueries.close(bank(), weightOf(query));
         }
     }
 }

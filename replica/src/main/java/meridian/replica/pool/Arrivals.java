@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.flow.Mailbox;
+import meridian.protocol.flow.SharedRoom;
 import meridian.protocol.port.Loop;
 import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /// Checked batches on their way from the network's threads to the pool. Waking the ordering loop costs more than
 /// pooling a batch, so they wait here until that loop next needs them, unless it has said that it is waiting for one.
 public final class Arrivals {
+    /// For all banks' batches that wait here, and again for those that wait for their checks.
+    public static final SharedRoom ROOM = new SharedRoom(64 << 20, 16 << 10);
+
     private static final int MAX_BYTES_PER_BANK = 2 * Limits.WINDOW_BYTES;
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
@@ -37,7 +41,7 @@ public final class Arrivals {
     public Arrivals(Loop loop, Timing timing, Consumer<Pooled> admit, Runnable wake) {
         this.loop = loop;
         this.cadence = new Cadence(timing, loop.nanoTime());
-        this.mailbox = new Mailbox<>(loop, MAX_BYTES_PER_BANK, MAX_WAIT);
+        this.mailbox = new Mailbox<Integer>(loop, MAX_BYTES_PER_BANK, MAX_WAIT).within(ROOM);
         this.admit = admit;
         this.wake = wake;
     }
@@ -50,7 +54,7 @@ public final class Arrivals {
             cadence.arrived(checkedNanos);
             admit.accept(pooled);
         };
-        if (mailbox.add(batch.bank(), batch.sizeBytes(), collected)) wakeIfAwaited();
+        if (mailbox.add(batch.bank(), pooled.heapBytes(), collected)) wakeIfAwaited();
     }
 
     /// Of the batches that have been collected.

@@ -3,6 +3,7 @@ package meridian.replica.pool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -27,14 +28,16 @@ final class BankQueue {
 
     private final Map<Hash, Pooled> inArrivalOrder = new LinkedHashMap<>();
     private final Map<Position, Pooled> byPosition = new HashMap<>();
-    private final Map<Hash, Pooled> allBanks;
+    private final PoolIndex allBanks;
     private ChainHead ordered = ChainHead.EMPTY;
     private ChainHead reached = ChainHead.EMPTY;
     private int bytes;
+    private long heapBytes;
+    private @Nullable Hash awaited;
     private volatile boolean full;
 
     /// @param allBanks the pool's index by hash, which this queue keeps in step
-    BankQueue(Map<Hash, Pooled> allBanks) {
+    BankQueue(PoolIndex allBanks) {
         this.allBanks = allBanks;
     }
 
@@ -44,11 +47,13 @@ final class BankQueue {
         Batch batch = pooled.batch();
         boolean urgent = source == BatchPool.Source.AWAITED;
         Pooled known = inArrivalOrder.get(batch.hash());
+        if (urgent) awaited = batch.hash();
         if (known != null && urgent) byPosition.put(Position.of(batch), known);
         if (known != null || isSpent(batch) || !hasRoomFor(source)) return false;
         if (full && urgent) makeRoom();
         inArrivalOrder.put(batch.hash(), pooled);
-        allBanks.put(batch.hash(), pooled);
+        allBanks.add(pooled);
+        heapBytes += pooled.heapBytes();
         if (urgent) byPosition.put(Position.of(batch), pooled);
         else byPosition.putIfAbsent(Position.of(batch), pooled);
         extendReach();
@@ -69,6 +74,31 @@ final class BankQueue {
     private void makeRoom() {
         var newestFirst = new ArrayList<>(inArrivalOrder.values()).reversed().iterator();
         while (full) remove(newestFirst.next());
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    /// Its bytes times the age of the oldest. That is little for a large bank whose batches are being ordered, and
+    /// nothing for one with a batch that this leader would be blamed for losing.
+    double burdenAt(long nowNanos) {
+        if (inArrivalOrder.isEmpty() || inArrivalOrder.containsKey(awaited)) return 0;
+        return (double) heapBytes
+                * Math.max(
+                        1, nowNanos - inArrivalOrder.values().iterator().next().arrivedNanos());
+    }
+
+    /// Drops what cannot be ordered as things stand, and then the end of what can. So what is left has no new gap.
+    void shrinkTo(long maxHeapBytes) {
+        var neededFirst = new LinkedHashSet<Pooled>();
+        ChainHead head = ordered;
+        for (Pooled next; (next = next(head)) != null && neededFirst.add(next); )
+            head = Objects.requireNonNull(head.after(next.batch()));
+        neededFirst.addAll(inArrivalOrder.values());
+        while (heapBytes > maxHeapBytes) remove(neededFirst.removeLast());
+        reached = ordered;
+        extendReach();
     }
 
     /// Safe on any thread.
@@ -135,7 +165,8 @@ final class BankQueue {
     private void remove(Pooled pooled) {
         Batch batch = pooled.batch();
         inArrivalOrder.remove(batch.hash());
-        allBanks.remove(batch.hash());
+        allBanks.remove(pooled);
+        heapBytes -= pooled.heapBytes();
         byPosition.remove(Position.of(batch), pooled);
         account(-batch.sizeBytes());
     }

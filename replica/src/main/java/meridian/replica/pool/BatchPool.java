@@ -1,10 +1,11 @@
 package meridian.replica.pool;
 
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -13,13 +14,19 @@ import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
-/// The batches that banks have sent and that are neither executed nor certified yet, bounded for each bank. Confined to
-/// the ordering loop, except where a method says otherwise.
+/// The batches that banks have sent and that are neither executed nor certified yet, bounded for each bank and for
+/// all together. Confined to the ordering loop, except where a method says otherwise.
 public final class BatchPool {
     /// The most that a member hands the leader of one bank's backlog at a time.
     public static final int RELAY_BYTES = 256 << 10;
 
     public static final int RELAY_BATCHES = 256;
+
+    /// About ten seconds of 200,000 transfers a second from a thousand banks.
+    public static final long MAX_HEAP_BYTES = 256 << 20;
+
+    /// Making room looks at every bank, so it frees this much more than it must.
+    private static final long SLACK_BYTES = MAX_HEAP_BYTES / 128;
 
     public enum Source {
         BANK,
@@ -30,7 +37,7 @@ public final class BatchPool {
     }
 
     private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
-    private final Map<Hash, Pooled> byHash = new HashMap<>();
+    private final PoolIndex byHash = new PoolIndex();
 
     /// Whether checking another of this bank's batches would be wasted. Safe on any thread.
     public boolean isFull(int bank) {
@@ -40,7 +47,31 @@ public final class BatchPool {
 
     /// Admits a batch whose key is in force and whose signature is valid.
     public boolean add(Pooled pooled, Source source) {
-        return queue(pooled.batch().bank()).add(pooled, source);
+        boolean added = queue(pooled.batch().bank()).add(pooled, source);
+        if (heapBytes() <= MAX_HEAP_BYTES) return added;
+        makeRoom(pooled.arrivedNanos());
+        return get(pooled.batch().hash()) != null;
+    }
+
+    /// The banks that have held most for longest pay, and none that is within half an equal part. A block keeps its
+    /// own batches, and takes those that it lacks whether or not they find room here.
+    private void makeRoom(long nowNanos) {
+        record Holder(int bank, BankQueue queue, double burden) {}
+        var holders = new PriorityQueue<Holder>(
+                Comparator.comparingDouble(Holder::burden).reversed().thenComparingInt(Holder::bank));
+        queues.forEach((bank, queue) -> {
+            if (queue.heapBytes() > 0) holders.add(new Holder(bank, queue, queue.burdenAt(nowNanos)));
+        });
+        long assuredBytes = MAX_HEAP_BYTES / 2 / holders.size();
+        while (heapBytes() > MAX_HEAP_BYTES - SLACK_BYTES) {
+            BankQueue queue = holders.remove().queue;
+            if (queue.heapBytes() > assuredBytes) queue.shrinkTo(assuredBytes);
+        }
+    }
+
+    /// What all banks' batches take.
+    public long heapBytes() {
+        return byHash.heapBytes();
     }
 
     public @Nullable Pooled get(Hash hash) {

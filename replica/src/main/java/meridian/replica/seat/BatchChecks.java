@@ -27,7 +27,8 @@ final class BatchChecks {
     /// So many batches in a row go to one loop, and share its waking.
     private static final int RUN_BATCHES = 16;
 
-    private static final int REMEMBERED_BATCHES = Limits.WINDOW_BATCHES;
+    /// A whole window for each of 64 banks. More banks share the places, and few of them fill a window at once.
+    private static final int REMEMBERED_BATCHES = 64 * Limits.WINDOW_BATCHES + 61;
 
     private static final int WASTED_CHECKS_PER_SECOND = 2000;
     private static final int CHECKS_PER_LOOK = 8;
@@ -48,9 +49,6 @@ final class BatchChecks {
         /// Picks the loop. The sequence would let a bank aim all its batches at one.
         final AtomicInteger queued = new AtomicInteger();
 
-        /// By sequence. A hash covers its batch's signature, so a batch that is sent again needs no second check.
-        final AtomicReferenceArray<Hash> signed = new AtomicReferenceArray<>(REMEMBERED_BATCHES);
-
         Stream(long arrivedNanos) {
             this.arrivedNanos = new AtomicLong(arrivedNanos);
             this.credit = new TokenBucket(WASTED_CHECKS_PER_SECOND, CREDIT, arrivedNanos);
@@ -59,18 +57,6 @@ final class BatchChecks {
 
         boolean isMuted(long nowNanos) {
             return nowNanos - mutedUntilNanos < 0;
-        }
-
-        boolean remembers(Batch batch) {
-            return batch.hash().equals(signed.get(placeOf(batch)));
-        }
-
-        void remember(Batch batch) {
-            signed.set(placeOf(batch), batch.hash());
-        }
-
-        private static int placeOf(Batch batch) {
-            return Math.floorMod(batch.header().sequence(), REMEMBERED_BATCHES);
         }
     }
 
@@ -83,12 +69,16 @@ final class BatchChecks {
 
     private final Map<Integer, Stream> streams = new ConcurrentHashMap<>();
 
+    /// By bank and sequence. A hash covers its batch's signature, so a batch that is sent again needs no second check.
+    private final AtomicReferenceArray<Hash> checked = new AtomicReferenceArray<>(REMEMBERED_BATCHES);
+
     /// @param arrivals takes each batch whose signature is valid, in any order
     BatchChecks(Platform platform, SigningDomain domain, Arrivals arrivals) {
         this.platform = platform;
         this.domain = domain;
         this.arrivals = arrivals;
-        this.unchecked = new Mailbox<>(platform.loop("checks-0"), 2L * Limits.WINDOW_BYTES, MAX_WAIT);
+        this.unchecked = new Mailbox<Integer>(platform.loop("checks-0"), 2L * Limits.WINDOW_BYTES, MAX_WAIT)
+                .within(Arrivals.ROOM);
     }
 
     /// The batch's bank is in the roster.
@@ -109,7 +99,7 @@ final class BatchChecks {
             arrivals.add(pooled);
         };
         Runnable refund = () -> stream.credit.giveBack(1);
-        if (unchecked.add(batch.bank(), batch.sizeBytes(), check, refund)) loop.post(unchecked::runNext);
+        if (unchecked.add(batch.bank(), pooled.heapBytes(), check, refund)) loop.post(unchecked::runNext);
         else refund.run();
     }
 
@@ -133,19 +123,31 @@ final class BatchChecks {
 
     /// Checks any batch on the caller's thread.
     boolean isSigned(Batch batch) {
-        Stream stream = streams.get(batch.bank());
-        if (stream != null && stream.remembers(batch)) return true;
+        if (remembers(batch)) return true;
         boolean signed = batch.isSigned(domain);
-        if (signed && stream != null) stream.remember(batch);
+        if (signed) remember(batch);
         return signed;
+    }
+
+    private boolean remembers(Batch batch) {
+        return batch.hash().equals(checked.get(placeOf(batch)));
+    }
+
+    private void remember(Batch batch) {
+        checked.set(placeOf(batch), batch.hash());
+    }
+
+    private static int placeOf(Batch batch) {
+        int inWindow = Math.floorMod(batch.header().sequence(), Limits.WINDOW_BATCHES);
+        return (batch.bank() * Limits.WINDOW_BATCHES + inWindow) % REMEMBERED_BATCHES;
     }
 
     private boolean passes(Batch batch, Stream stream, long nowNanos) {
         if (stream.isMuted(nowNanos)) return false;
-        if (stream.remembers(batch)) {
+        if (remembers(batch)) {
             stream.credit.giveBack(1);
         } else if (batch.isSigned(domain)) {
-            stream.remember(batch);
+            remember(batch);
         } else {
             stream.mutedUntilNanos = nowNanos + Intake.MUTE.toNanos();
             return false;

@@ -417,6 +417,7 @@ public final class Ordering implements Part {
         if (guard != null) keyHolder = guard;
         report = new OrderingReport(
                 guard == null ? null : guard.key(),
+                batches.heapBytes(),
                 standing != null && fence.isClearedFor(standing.roster().committee()),
                 guard != null && fence.isFenced(),
                 fence.wantsKeyOrdered(),

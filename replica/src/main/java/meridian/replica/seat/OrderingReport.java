@@ -19,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 /// @param term absent unless the node is voting
 /// @param viewChanges how many views have ended while it voted, by the doubt that most members gave
 /// @param interruptedSwap one that this node had voted for when it stopped, and has not executed since
+/// @param pooledBytes the memory that all banks' waiting batches take
 public record OrderingReport(
         @Nullable PublicKey votingKey,
+        long pooledBytes,
         boolean checked,
         boolean fenced,
         boolean wantsKeyOrdered,
         @Nullable TermReport term,
         Map<Doubt, Long> viewChanges,
         @Nullable Reseating interruptedSwap) {
-    static final OrderingReport STARTING = new OrderingReport(null, false, false, false, null, Map.of(), null);
+    static final OrderingReport STARTING = new OrderingReport(null, 0, false, false, false, null, Map.of(), null);
 
     /// The epoch in which this node votes.
     ///

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// What all the connections of one network share: who we are, whom we accept, and who hears of it. Thread-safe.
 final class Endpoint {
     private static final long SHARED_BUFFER_BYTES = 128 << 20;
+    private static final int FREE_BUFFER_BYTES = 64 << 10;
     private static final long PACED_BYTES_PER_SECOND = 8 << 20;
     private static final Duration PACED_BURST = Duration.ofMillis(250);
 
@@ -33,6 +34,7 @@ final class Endpoint {
     private final Commons<Peer, Stream> buffers = new Commons<>(SHARED_BUFFER_BYTES, this::evict);
     private final Map<Peer, TokenBucket> readingRates = new ConcurrentHashMap<>();
     private final AtomicLong evictions = new AtomicLong();
+    private final AtomicLong bytesAwaitingLanes = new AtomicLong();
 
     private volatile Directory directory;
     private volatile @Nullable Receiver receiver;
@@ -114,6 +116,17 @@ final class Endpoint {
         if (!isPaced) return null;
         return readingRates.computeIfAbsent(
                 peer.principal(), _ -> new TokenBucket(PACED_BYTES_PER_SECOND, PACED_BURST, System.nanoTime()));
+    }
+
+    /// The frames for all gateways that have yet to dial the lanes for them.
+    AtomicLong bytesAwaitingLanes() {
+        return bytesAwaitingLanes;
+    }
+
+    /// Whether a stream holds too little to be charged, so that ordinary traffic takes no lock. All such streams
+    /// together hold no more than those that are charged may.
+    boolean isFreeToBuffer(long bytes) {
+        return bytes < FREE_BUFFER_BYTES && bytes * streams.size() <= SHARED_BUFFER_BYTES;
     }
 
     /// Charges a watcher or a gateway for the bytes that a stream has half read or not yet sent. Any number of

@@ -5,12 +5,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import meridian.protocol.flow.SharedRoom;
 import meridian.protocol.message.Lane;
 
 /// Our way to one gateway session: the streams that it has dialled. A frame for a lane that it has not dialled
 /// waits while the gateway is invited to do so.
 final class RemoteGateway {
     private static final int MAX_WAITING_BYTES = 1 << 20;
+    private static final SharedRoom ROOM = new SharedRoom(64 << 20, 2 << 10);
 
     private record Waiting(Lane lane, ByteBuffer frame) {}
 
@@ -35,13 +37,23 @@ final class RemoteGateway {
             outbox.offer(frame);
             return;
         }
-        if (waitingBytes < MAX_WAITING_BYTES) {
+        if (!isGone()
+                && waitingBytes < MAX_WAITING_BYTES
+                && ROOM.admits(
+                        frame.capacity(),
+                        waitingBytes,
+                        endpoint.bytesAwaitingLanes().get())) {
             waiting.add(new Waiting(lane, frame));
-            waitingBytes += frame.capacity();
+            charge(frame.capacity());
         } else {
             endpoint.traffic(lane).droppedMessages.increment();
         }
         invite(lane);
+    }
+
+    private void charge(long bytes) {
+        waitingBytes += bytes;
+        endpoint.bytesAwaitingLanes().addAndGet(bytes);
     }
 
     private void invite(Lane lane) {
@@ -57,7 +69,7 @@ final class RemoteGateway {
             Waiting next = frames.next();
             if (next.lane != lane) continue;
             outbox.offer(next.frame);
-            waitingBytes -= next.frame.capacity();
+            charge(-next.frame.capacity());
             frames.remove();
         }
         Outbox old = lanes.getAndSet(lane.ordinal(), outbox);
@@ -72,6 +84,10 @@ final class RemoteGateway {
         if (outbox == null || !stream.equals(outbox.stream())) return false;
         lanes.set(lane.ordinal(), null);
         outbox.detach();
+        if (isGone()) {
+            waiting.clear();
+            charge(-waitingBytes);
+        }
         return true;
     }
 

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 /// One lane between two peers that have each proved a key. It has a [Connection] to itself, unless it is one of
 /// several gateways' in a process. Confined to the connection's thread, apart from [#close] and [#remote].
 final class Stream {
-    /// A stream that holds less is not charged, so ordinary traffic takes no lock.
-    private static final int FREE_BUFFER_BYTES = 64 << 10;
 
     /// What a stream reports to whoever made it, always on the connection's thread.
     interface Owner {
@@ -151,7 +149,7 @@ final class Stream {
     void chargeBuffers() {
         Remote peer = remote;
         long heldBytes = ended || !connection.isOpen() ? 0 : unsentBytes + connection.bufferedBytesPerStream();
-        long bytes = heldBytes < FREE_BUFFER_BYTES ? 0 : heldBytes;
+        long bytes = endpoint.isFreeToBuffer(heldBytes) ? 0 : heldBytes;
         if (peer == null || bytes == chargedBytes) return;
         if (chargedBytes == 0 && !endpoint.directory().isOneOfMany(peer.hello.sender())) return;
         chargedBytes = bytes;

@@ -49,7 +49,8 @@ class DoorTest {
 
         assertTrue(timesOf("node").getCount() == 1 && timesOf("node").getMax() < 510, "" + timesOf("node"));
         // The first few found nobody waiting.
-        List<String> order = begun.stream().skip(Door.MAX_BEGINNING).map(Begun::label).toList();
+        List<String> order =
+                begun.stream().skip(Door.MAX_BEGINNING).map(Begun::label).toList();
         assertTrue(order.lastIndexOf("writer") < order.indexOf("spare"));
         assertEquals(6 * Roster.MAX_BANKS + 1, begun.size());
         assertTrue(begun.getLast().millis() < 6500, "" + begun.getLast());
