@@ -40,6 +40,7 @@ import meridian.protocol.witness.Witness;
 import meridian.protocol.witness.WitnessSettings;
 import meridian.replica.follower.Divergence;
 import meridian.replica.ledger.ExecutedBlock;
+import meridian.replica.ledger.Parallel;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.EpochLog;
@@ -52,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 public final class Accountability implements Part {
     private static final System.Logger LOG = System.getLogger(Accountability.class.getName());
     private static final Duration OFFER_PERIOD = Duration.ofMillis(500);
+
+    /// About 10 ms of work. Bytes are no guide, since a small bank signs each transfer by itself.
+    private static final int SIGNATURES_WORTH_SHARING = 256;
 
     /// What the rest of the replica does for this part. Each may be called from any thread.
     public interface Surroundings {
@@ -174,10 +178,14 @@ public final class Accountability implements Part {
         if (role != null && role != Role.WATCHER) return;
         EpochChain chain = epochs;
         var found = new ConcurrentLinkedQueue<Alarm>();
-        StoredBlock.checkAll(blocks, platform, stored -> {
+        int signatures = blocks.stream()
+                .mapToInt(stored -> stored.block().batches().size())
+                .sum();
+        Parallel cores = signatures < SIGNATURES_WORTH_SHARING ? Parallel.ONE_THREAD : platform::parallel;
+        cores.run(blocks.size(), index -> {
+            StoredBlock stored = blocks.get(index);
             Faults.ofSignatures(stored.block(), chain.domain())
                     .ifPresent(fault -> found.add(Alarm.of(stored.height(), fault, stored.certificate(), chain)));
-            return stored;
         });
         found.forEach(this::raise);
     }
