@@ -9,6 +9,8 @@ package meridian.protocol.flow;
 public record SharedRoom(long total, long assured) {
     public static final SharedRoom UNBOUNDED = new SharedRoom(Long.MAX_VALUE, 0);
 
+    /// Whether a bank may take so much more.
+    ///
     /// @param held by the bank that wants more
     /// @param allHeld by all banks, that one included
     public boolean admits(long wanted, long held, long allHeld) {
