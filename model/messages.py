@@ -3,8 +3,9 @@
 
 It models the rules, not the code. The relay may lose, delay and repeat any letter, so a letter that was sent once can
 arrive at any later time, at any gateway. A payer's gateways keep nothing, so they are not told apart: any of them may
-act on any verdict, or give up, at any time. The payee's system may give each of its gateways another verdict. An
-outage is time that passes while nothing else happens. Exits with 0 if the rules hold, and each weakening breaks them.
+act on any verdict, or give up, at any time. The payee's system may give each of its gateways another verdict. A
+resend may have a new stamp, and so a later deadline. An outage is time that passes while nothing else happens.
+Exits with 0 if the rules hold, and each weakening breaks them.
 """
 import sys
 from collections import deque
@@ -12,6 +13,7 @@ from collections.abc import Iterator
 from typing import NamedTuple, TypeVar
 
 DEADLINE, LEASE, END = 2, 1, 3  # in ticks of the ledger's clock
+RESTAMPED = END  # the deadline of a copy with a new stamp
 PAYERS = GATEWAYS = (0, 1)
 LOSSES = 2
 NEVER = -1
@@ -19,7 +21,7 @@ NEVER = -1
 WEAKENINGS = {
     "sealed": "a relay can make up a verdict",
     "deadline": "a transfer carries no deadline",
-    "clock": "the payee ends an offer by its own clock",
+    "lapse": "the payee ends an offer once its feed has passed the deadline",
     "own-verdict": "the payee takes its own rejection for the outcome",
     "hearsay": "the payer takes a rejection or silence for the outcome",
     "credits": "the payee does not look among its credits",
@@ -63,7 +65,10 @@ def rejected(state: State, payer: int) -> State:
 
 
 def payer_steps(state: State, payer: int, without: str) -> Iterator[State]:
-    """An operation takes effect when it is ordered, however long ago a gateway sent it. An id takes only one."""
+    """An operation takes effect when it is ordered, however long ago a gateway sent it. An id takes only one.
+
+    Either bank hears RJCT only of an id that is cancelled, be it at the payee's request.
+    """
     use = state.used[payer]
     if (use is not None and not use[0]) or without == "hearsay":
         yield rejected(state, payer)
@@ -87,7 +92,7 @@ def acceptances(state: State, at: int, payer: int, without: str) -> Iterator[Sta
         other, until = state.gateways[keeper].promised or (payer, NEVER)
         if other != payer and until >= (state.now if without == "stale" else read):
             continue
-        pay_by = DEADLINE if without == "lease" else min(DEADLINE, writer.proven + LEASE)
+        pay_by = RESTAMPED if without == "lease" else min(RESTAMPED, writer.proven + LEASE)
         kept = state.gateways[keeper]._replace(promised=(payer, max(until, pay_by)))
         yield state._replace(gateways=put(state.gateways, keeper, kept),
                              accepted=put(state.accepted, payer, max(pay_by, state.accepted[payer])))
@@ -110,7 +115,7 @@ def payee_steps(state: State, at: int, without: str) -> Iterator[State]:
         yield opened._replace(writer=at, losses=state.losses + (state.writer is not None))
     for payer in PAYERS:
         yield from acceptances(state, at, payer, without)
-        has_lapsed = (state.now if without == "clock" else gateway.read) > DEADLINE
+        has_lapsed = without == "lapse" and gateway.read > DEADLINE
         if (has_lapsed or without == "own-verdict") and payer not in paid_before(state, gateway.read):
             yield rejected(state, payer)
 

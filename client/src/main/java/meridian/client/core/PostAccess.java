@@ -14,7 +14,6 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.port.Receiver;
-import meridian.protocol.proof.Anchor;
 
 /// What messages between banks need of a [Gateway], beyond what any caller may ask. They run on a loop of their own, so
 /// no transfer waits for them. Every method may be called from any thread.
@@ -59,11 +58,6 @@ public final class PostAccess {
                 timeout,
                 deadline -> position.read(
                         engine.certificates, () -> engine.reads.provenPage(fromHeight, 0, deadline), Page::new));
-    }
-
-    /// What vouches for the block at a certified height.
-    public CompletableFuture<Anchor> anchorAt(long height, Duration timeout) {
-        return call(timeout, deadline -> engine.reads.anchorAt(height, deadline));
     }
 
     /// Asks the bank's writer. It gives for each the ledger time by which that payer may pay, or [Reservation#NOT_YET].

@@ -10,13 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import meridian.client.UnavailableException;
-import meridian.client.core.Gateway;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Exchange;
-import meridian.gateway.exchange.Fate;
-import meridian.gateway.exchange.Lapses;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Document.Unhandled;
 import meridian.gateway.iso.Pacs008;
@@ -32,9 +29,6 @@ final class MessageRoutes {
     private static final int PAGE = 256;
     private static final int MAX_PAGE = 2000;
     private static final int MAX_TRANSACTIONS = 5000;
-
-    /// An offer's deadline runs from a stamp that may be this far ahead of the ledger.
-    private static final Duration SKEW = Duration.ofSeconds(2);
 
     /// An exchange that has failed answers nobody.
     private static final Duration GRACE = Duration.ofSeconds(2);
@@ -111,29 +105,20 @@ final class MessageRoutes {
     private static CompletionStage<Response> outcome(Call call) {
         return onceEnded(
                 call,
-                (_, ended) ->
-                        completedFuture(Response.json(200, json -> InboxJson.write(json, ended, call.gateway()))));
+                ended -> completedFuture(Response.json(200, json -> InboxJson.write(json, ended, call.gateway()))));
     }
 
     private static CompletionStage<Response> proof(Call call) {
-        Gateway gateway = call.gateway();
-        return onceEnded(call, (ticket, ended) -> {
-            Fate fate = ended.fate();
-            if (fate.height() > 0) {
-                return call.answer(
-                        gateway.receiptAt(fate.height(), fate.index(), call.readTimeout()),
-                        receipt -> Response.json(200, call.toJson(receipt)));
-            }
-            long sinceMs = ticket.deadlineMs()
-                    - call.tenant().iso().instantLimit().plus(SKEW).toMillis();
-            return call.answer(
-                    new Lapses(gateway, call::readTimeout).prove(ticket, sinceMs),
-                    proof -> Response.json(200, proof.toJson(gateway.genesis(), gateway.roster())));
-        });
+        return onceEnded(
+                call,
+                ended -> call.answer(
+                        call.gateway()
+                                .receiptAt(ended.fate().height(), ended.fate().index(), call.readTimeout()),
+                        receipt -> Response.json(200, call.toJson(receipt))));
     }
 
     private static CompletionStage<Response> onceEnded(
-            Call call, BiFunction<Ticket, Delivery.Ended, CompletionStage<Response>> render) {
+            Call call, Function<Delivery.Ended, CompletionStage<Response>> render) {
         Ticket ticket = Ticket.parse(call.request().pathParameter("ticket"));
         if (!call.gateway().roster().hasBank(ticket.payer())) {
             call.requireCurrentRoster();
@@ -142,7 +127,7 @@ final class MessageRoutes {
         return inTime(exchange(call).outcomeOf(ticket), call.readTimeout())
                 .thenComposeAsync(
                         found -> found.isPresent()
-                                ? render.apply(ticket, found.get())
+                                ? render.apply(found.get())
                                 : completedFuture(
                                         Response.json(202, Json.object().put("status", "PDNG"))),
                         call.request().thread());

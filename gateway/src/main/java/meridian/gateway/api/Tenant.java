@@ -106,7 +106,7 @@ public final class Tenant {
                 "That the backup under way has yet to store",
                 bank,
                 () -> hosted.backupStatus().pendingBytes());
-        exchange = new ExchangeHost(hosted.gateway(), hosted.dataFolder(), this::translatorByBank);
+        exchange = new ExchangeHost(hosted.gateway(), hosted.dataFolder(), saltKeys, this::translatorByBank);
         hosted.closeFirst(exchange::close);
         exchange.resume();
     }

@@ -61,6 +61,9 @@ final class Case {
     /// Whether the gateway has rejected it before its system said anything.
     boolean isRefused;
 
+    /// Whether the feed has passed its deadline. A copy with a later one may yet be paid.
+    boolean isOverdue;
+
     boolean wasHandedOut;
     long arrivedNanos;
 
@@ -74,7 +77,12 @@ final class Case {
         amount = Translator.amountOf(transaction, genesis);
         seal = Seal.of(offer.keyId(), offer.salt().array(), transaction.content());
         ticket = new Ticket(
-                payer, offer.id(), Ticket.Ref.of(payer, offer.id(), seal.reference(), amount), offer.deadlineMs());
+                payer,
+                offer.id(),
+                Ticket.Ref.of(payer, offer.id(), seal.reference(), amount),
+                offer.deadlineMs(),
+                seal.reference(),
+                offer.voucher());
         MalformedException.require(amount > 0, "an offer has an amount in the ledger's currency");
         MalformedException.require(
                 !identity.isNamed() || identity.id(genesis.roster()).equals(offer.id()),
@@ -114,6 +122,14 @@ final class Case {
 
     boolean isKnownToSystem() {
         return wasHandedOut || (code != null && !isRefused);
+    }
+
+    /// Goes on where a copy that is overdue left off.
+    void succeed(Case earlier) {
+        wasHandedOut = earlier.wasHandedOut;
+        if (earlier.isRefused) return;
+        code = earlier.code;
+        account = earlier.account;
     }
 
     void madeOn(Line line) {

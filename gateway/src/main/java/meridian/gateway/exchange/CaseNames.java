@@ -83,7 +83,7 @@ final class CaseNames {
         return given.isEmpty() || given.equals(own);
     }
 
-    private void forget(Case old) {
+    void forget(Case old) {
         for (String name : namesOf(old))
             byName.computeIfPresent(name, (_, cases) -> cases.remove(old) && cases.isEmpty() ? null : cases);
     }

@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 /// loop.
 final class Credits {
     /// The payer has used the id for something else.
-    private static final Verdict ID_REUSED = Verdict.rejected("AM05", Reasons.ID_REUSED);
+    static final Verdict ID_REUSED = Verdict.rejected("AM05", Reasons.ID_REUSED);
 
-    private static final Verdict LAPSED = Verdict.rejected("TM01", "not_paid_in_time");
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
@@ -83,7 +82,7 @@ final class Credits {
         return readMs > ticket.deadlineMs();
     }
 
-    /// Null while it may yet be paid.
+    /// Null until its id is known to be used. A deadline proves nothing, since a resend may have a later one.
     ///
     /// @param known the fates of its id
     @Nullable
@@ -91,15 +90,15 @@ final class Credits {
         for (Fate fate : known) {
             if (fate.payer() != ticket.payer()) continue;
             if (fate.ref().equals(ticket.ref())) return fate;
-            if (fate.height() > 0) return Fate.unpaid(ticket, amount, ID_REUSED, fate.height(), fate.index());
+            return Fate.unpaid(ticket, amount, ID_REUSED, fate.height(), fate.index());
         }
-        return hasLapsed(ticket) ? Fate.unpaid(ticket, amount, LAPSED, 0, 0) : null;
+        return null;
     }
 
-    /// Keeps the end of an offer, so that a copy with a later deadline does not revive it here.
+    /// Keeps what a receipt has shown, which the feed does not.
     void remember(Fate unpaid) {
         List<Fate> known = store.fatesOf(unpaid.id());
-        if (known.stream().noneMatch(fate -> fate.payer() == unpaid.payer() && fate.height() > 0))
+        if (known.stream().noneMatch(fate -> fate.payer() == unpaid.payer()))
             store.write(Map.of(unpaid.id(), with(known, unpaid)), saved);
     }
 

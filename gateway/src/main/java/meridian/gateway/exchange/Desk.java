@@ -1,9 +1,12 @@
 package meridian.gateway.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +24,14 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/// The payee's side. It checks each offer, shows it to the bank's system, passes the verdict on, and ends it by what
-/// the
-/// ledger proves, never by a verdict or a clock. It belongs to the exchange's loop.
+/// The payee's side. It checks each offer, shows it to the bank's system and passes the verdict on. It ends one only by
+/// the certified use of its id, never by a verdict or a deadline. It belongs to the exchange's loop.
 final class Desk implements Credits.Listener {
     private static final long MAX_BYTES_OF_A_BANK = 64 << 20;
     private static final long MAX_BYTES = 4 * MAX_BYTES_OF_A_BANK;
@@ -45,8 +48,12 @@ final class Desk implements Credits.Listener {
     /// An offer that is open for this long has outlived the usual limit, so its payer is asked.
     private static final long OVERDUE_NANOS = 10_000_000_000L;
 
+    /// Beyond these, a payer's oldest is forgotten, and only its ticket finds the outcome.
+    private static final int MAX_OVERDUE = 50_000;
+
     private static final int OVERDUE_AT_ONCE = 64;
     private static final String DUPLICATE = "AM05";
+    private static final String TOO_LATE = "TM01";
     private static final String NO_SUCH_ACCOUNT = "AC03";
 
     private final Gateway gateway;
@@ -65,7 +72,8 @@ final class Desk implements Credits.Listener {
     private final Set<Case> held = new LinkedHashSet<>();
 
     private final Map<Integer, Long> bytesByBank = new HashMap<>();
-    private final Inquiries inquiries;
+    private final Map<Integer, Inquiries> inquiries = new LinkedHashMap<>();
+    private final Post post;
     private final long startedMs;
     private long bytes;
     private long arrived;
@@ -78,7 +86,7 @@ final class Desk implements Credits.Listener {
         this.tray = tray;
         credits = new Credits(gateway, loop, store, this);
         notary = new Notary(gateway, loop, credits::readMs);
-        inquiries = new Inquiries(gateway, loop, post, this::unpaid);
+        this.post = post;
         startedMs = loop.wallMillis();
     }
 
@@ -94,13 +102,17 @@ final class Desk implements Credits.Listener {
     void offered(Line line, Note.Offer offer) {
         Case made = Case.of(line.bank(), offer, gateway.genesis(), arrived++);
         Case known = open.get(made.ticket.ref());
-        if (known != null) {
+        if (known != null && !(known.isOverdue && offer.deadlineMs() > known.ticket.deadlineMs())) {
             known.madeOn(line);
             answer(known);
             return;
         }
         boolean isFull = bytes >= MAX_BYTES || bytesByBank.getOrDefault(line.bank(), 0L) >= MAX_BYTES_OF_A_BANK;
         if (isFull || offer.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
+        if (known != null) {
+            made.succeed(known);
+            forget(known);
+        }
         made.madeOn(line);
         charge(made, made.weight);
         open.put(made.ticket.ref(), made);
@@ -129,13 +141,13 @@ final class Desk implements Credits.Listener {
         Fate fate = open.containsKey(ticket.ref()) || !credits.hasCaughtUp()
                 ? null
                 : credits.fateOf(ticket, 0, credits.fatesOf(ticket.id()));
-        if (fate == null) inquiries.ask(ticket);
+        if (fate == null) inquiriesAt(ticket.payer()).ask(ticket);
         return fate;
     }
 
     void hinted(int from, Note.Unpaid hint) {
         Case offer = open.get(hint.ref());
-        inquiries.hinted(from, hint, offer == null ? null : offer.ticket);
+        inquiriesAt(from).hinted(hint, offer == null || offer.ticket.payer() != from ? null : offer.ticket);
     }
 
     /// One that fits no offer is told of, since another gateway may have handed its offer out. But not if it could be
@@ -155,16 +167,15 @@ final class Desk implements Credits.Listener {
 
     @Override
     public void advanced() {
-        while (!byDeadline.isEmpty() && credits.hasLapsed(byDeadline.first().ticket)) {
-            Case lapsed = byDeadline.first();
-            var _ = weigh(lapsed, credits.fatesOf(lapsed.ticket.id()));
-        }
+        while (!byDeadline.isEmpty() && credits.hasLapsed(byDeadline.first().ticket)) lapse(byDeadline.first());
         List.copyOf(held).forEach(this::review);
         notary.tryAgain();
         byDeadline.stream()
                 .limit(OVERDUE_AT_ONCE)
                 .takeWhile(offer -> loop.nanoTime() - offer.arrivedNanos > OVERDUE_NANOS)
-                .forEach(offer -> inquiries.ask(offer.ticket));
+                .forEach(offer -> inquiriesAt(offer.ticket.payer()).ask(offer.ticket));
+        inquiries.values().removeIf(Inquiries::isIdle);
+        inquiries.values().forEach(Inquiries::remind);
     }
 
     @Override
@@ -175,9 +186,13 @@ final class Desk implements Credits.Listener {
     /// Admits an offer that is held, or refuses it, if it can be told yet.
     private void review(Case offer) {
         if (!credits.hasCaughtUp() || !weigh(offer, credits.fatesOf(offer.ticket.id()))) return;
+        if (credits.hasLapsed(offer.ticket)) {
+            lapse(offer);
+            return;
+        }
         // The system sees one offer of a payment at a time, so that a verdict by UETR is never in doubt.
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
-            if (other.isAdmitted && other.payment.equals(offer.payment)) return;
+            if (other.isAdmitted && !other.isOverdue && other.payment.equals(offer.payment)) return;
         }
         Payment read = translated(offer);
         if (read == null) return;
@@ -231,12 +246,34 @@ final class Desk implements Credits.Listener {
     private void answer(Case offer) {
         if (offer.isAccepted() && offer.isAdmitted && offer.account == null) offer.code = NO_SUCH_ACCOUNT;
         if (offer.code != null && !offer.isAccepted()) notary.reject(offer, offer.code);
-        else if (offer.isAccepted() && offer.isAdmitted) notary.accept(offer);
+        else if (offer.isAccepted() && offer.isAdmitted && !offer.isOverdue) notary.accept(offer);
+    }
+
+    private Inquiries inquiriesAt(int payer) {
+        return inquiries.computeIfAbsent(payer, _ -> new Inquiries(gateway, loop, post, this::unpaid));
+    }
+
+    /// It leaves the inbox, and waits for its payer to use the id.
+    private void lapse(Case offer) {
+        if (!weigh(offer, credits.fatesOf(offer.ticket.id())) && offer.fate != null) return;
+        if (held.contains(offer)) notary.reject(offer, TOO_LATE);
+        putAway(offer);
+        offer.isOverdue = true;
+        if (!offer.isAdmitted && !offer.isKnownToSystem()) {
+            forget(offer);
+            return;
+        }
+        Inquiries at = inquiriesAt(offer.ticket.payer());
+        at.await(offer.ticket);
+        if (open.size() - byDeadline.size() > MAX_OVERDUE) forget(requireNonNull(open.get(at.longestAwaited())));
     }
 
     private void unpaid(Ticket ticket, Receipt receipt) {
         Case offer = open.get(ticket.ref());
-        Verdict verdict = Verdict.ofUnpaid(receipt, offer == null ? null : offer.seal);
+        // The bank's system may have spoiled a ticket.
+        if (offer != null && !(offer.ticket.id().equals(ticket.id()) && offer.ticket.payer() == ticket.payer())) return;
+        Verdict verdict =
+                receipt.outcome() == Outcome.APPLIED ? Credits.ID_REUSED : Verdict.ofUnpaid(receipt, ticket.unsalted());
         Fate fate = Fate.unpaid(ticket, offer == null ? 0 : offer.amount, verdict, receipt.height(), receipt.index());
         if (offer == null) credits.remember(fate);
         else end(offer, fate);
@@ -244,19 +281,33 @@ final class Desk implements Credits.Listener {
 
     private void end(Case offer, Fate fate) {
         offer.fate = fate;
-        offer.xml = new Bytes(new byte[0]);
-        offer.lines.clear();
-        charge(offer, -offer.weight);
-        open.remove(offer.ticket.ref());
-        byId.computeIfPresent(offer.ticket.id(), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
-        byDeadline.remove(offer);
-        held.remove(offer);
+        putAway(offer);
+        close(offer);
         names.ended(offer);
-        tray.withdraw(offer.ticket.ref());
         // Another of the bank's gateways may have handed it out.
         if (!offer.isAdmitted && !offer.isKnownToSystem() && !fate.isCredit()) return;
         if (!fate.isCredit()) credits.remember(fate);
         tray.add(new Delivery.Ended(fate, offer.status()));
+    }
+
+    /// Frees what only an offer needs that can still be accepted.
+    private void putAway(Case offer) {
+        if (byDeadline.remove(offer)) charge(offer, -offer.weight);
+        offer.xml = new Bytes(new byte[0]);
+        offer.lines.clear();
+        held.remove(offer);
+        tray.withdraw(offer.ticket.ref());
+    }
+
+    private void close(Case offer) {
+        open.remove(offer.ticket.ref());
+        byId.computeIfPresent(offer.ticket.id(), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
+        if (offer.isOverdue) inquiriesAt(offer.ticket.payer()).giveUp(offer.ticket.ref());
+    }
+
+    private void forget(Case overdue) {
+        close(overdue);
+        names.forget(overdue);
     }
 
     private void charge(Case offer, long weight) {

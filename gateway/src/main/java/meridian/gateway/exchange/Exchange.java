@@ -25,12 +25,12 @@ import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
-import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
@@ -46,11 +46,8 @@ public final class Exchange {
     /// After a transaction's deadline, for the cancel to be certified.
     private static final Duration LAST_WORD = Duration.ofSeconds(5);
 
-    /// Each is a look at the index on the gateway's own loop.
-    private static final int INQUIRIES_PER_SECOND = 1000;
-
     private final Gateway gateway;
-    private final TokenBucket inquiries;
+    private final Vouchers vouchers;
     private final Loop loop;
     private final Post post;
     private final Offers offers;
@@ -63,14 +60,19 @@ public final class Exchange {
     /// @param random gives secret keys
     /// @param translator for offers, by the present directory and register. It may throw an [UnavailableException]
     public Exchange(
-            Gateway gateway, Loop loop, RandomGenerator random, FateStore store, Supplier<Translator> translator) {
+            Gateway gateway,
+            Loop loop,
+            RandomGenerator random,
+            FateStore store,
+            SaltKeys keys,
+            Supplier<Translator> translator) {
         this.gateway = gateway;
         this.loop = loop;
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
         desk = new Desk(gateway, loop, store, translator, tray, post);
-        inquiries = new TokenBucket(INQUIRIES_PER_SECOND, Duration.ofSeconds(1), loop.nanoTime());
+        vouchers = new Vouchers(gateway, loop, keys, offers);
         verdicts = new Verdicts(gateway, loop, desk);
     }
 
@@ -132,23 +134,11 @@ public final class Exchange {
                 case Note.Offer offer -> desk.offered(line, offer);
                 case Note.Answer(SignedVerdict verdict) -> offers.answered(line.bank(), verdict);
                 case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
-                case Note.Inquiry inquiry -> answer(line, inquiry);
+                case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
             }
         } catch (MalformedException _) {
             // Its sender takes that for silence, and the other letters of its frame are still read.
         }
-    }
-
-    private void answer(Line line, Note.Inquiry inquiry) {
-        if (!inquiries.tryTake(1, loop.nanoTime())) return;
-        var _ = gateway.known(inquiry.id(), LAST_WORD)
-                .thenAccept(known -> known.flatMap(answer -> hintOf(inquiry.ref(), answer))
-                        .ifPresent(hint -> loop.post(() -> line.reply(hint))));
-    }
-
-    private static Optional<byte[]> hintOf(Ticket.Ref ref, Answer answer) {
-        if (!answer.status().isCertified() || answer.isApplied()) return Optional.empty();
-        return Optional.of(Note.encode(new Note.Unpaid(ref, answer.height(), answer.index())));
     }
 
     private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> body) {
@@ -175,17 +165,15 @@ public final class Exchange {
         public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal) {
             int payee = payments.get(position).payeeBank();
             long deadlineMs = pay.instruction().deadlineMs();
-            var ref = Ticket.Ref.of(
-                    gateway.bank(),
-                    pay.id(),
-                    seal.reference(),
-                    pay.instruction().amount());
+            Ticket ticket = vouchers.issue(payee, pay.id(), pay.instruction().amount(), seal, deadlineMs);
+            Ticket.Ref ref = ticket.ref();
             refs.put(position, ref);
             byte[] offer = Note.encode(new Note.Offer(
                     pay.id(),
                     Seal.keyIdOf(seal.reference()).orElseThrow(),
                     Bytes.fromHex(seal.salt(), Seal.SALT_BYTES),
                     deadlineMs,
+                    ticket.voucher(),
                     new Bytes(cuttings.get(position))));
             return onLoop(() -> offers.make(payee, ref, deadlineMs, offer)).thenApply(heard -> switch (heard) {
                 case Offers.Heard.Nothing(Obstacle why) ->
@@ -206,7 +194,8 @@ public final class Exchange {
         public void settled(int position, Answer answer) {
             Ticket.Ref ref = refs.get(position);
             int payee = payments.get(position).payeeBank();
-            if (ref != null) hintOf(ref, answer).ifPresent(hint -> loop.post(() -> post.tell(payee, hint)));
+            if (ref == null || !answer.status().isCertified() || answer.isApplied()) return;
+            loop.post(() -> post.tell(payee, Note.unpaid(ref, answer.height(), answer.index())));
         }
 
         /// In Base64. Empty unless this request heard one that fits the answer: another gateway may have heard

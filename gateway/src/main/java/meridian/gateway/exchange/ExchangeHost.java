@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.port.Loop;
 import meridian.transport.loop.ThreadLoop;
@@ -31,13 +32,15 @@ public final class ExchangeHost implements AutoCloseable {
 
     private final Gateway gateway;
     private final Path folder;
+    private final SaltKeys keys;
     private final Supplier<Translator> translator;
     private @Nullable Life life;
     private boolean isClosed;
 
     /// For the gateway with this data folder.
-    public ExchangeHost(Gateway gateway, Path data, Supplier<Translator> translator) {
+    public ExchangeHost(Gateway gateway, Path data, SaltKeys keys, Supplier<Translator> translator) {
         this.gateway = gateway;
+        this.keys = keys;
         this.translator = translator;
         folder = data.resolve("credits.1-" + gateway.genesis().hash() + "-" + gateway.bank());
     }
@@ -77,7 +80,7 @@ public final class ExchangeHost implements AutoCloseable {
         final Loop thread =
                 THREADS.computeIfAbsent(gateway.bank() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
         final RocksFates store = new RocksFates(folder);
-        final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, translator);
+        final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, keys, translator);
         volatile boolean hasEnded;
 
         @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param account that was credited, or null
 /// @param isSealed whether it comes from a message, and not from a bare transfer
-/// @param height of the operation that used the id, or 0 if the offer has lapsed
+/// @param height of the operation that used the id
 public record Fate(
         int payer,
         UUID id,

@@ -1,38 +1,42 @@
 package meridian.gateway.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
 import meridian.client.post.Post;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
-/// The payee's search for the receipt that shows an offer to be unpaid. The payer says where it is, unasked or asked.
-/// Without
-/// one an offer ends only at its deadline, which never comes while ledger time stands still. It belongs to the
-/// exchange's loop.
+/// The payee's search for the receipts that show one bank's offers to be unpaid. That payer says where each is, unasked
+/// or asked: see [Vouchers]. It belongs to the exchange's loop.
 final class Inquiries {
-    private static final int MAX_ASKED = 1024;
+    private static final int MAX_ASKED = 2048;
+    private static final int MAX_HINTS = 16_384;
+    private static final int REMINDERS_AT_ONCE = 64;
     private static final int RECEIPTS_AT_ONCE = 8;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private record Hint(Ticket ticket, long height, int index) {}
+
+    private record Awaited(Ticket ticket, long dueNanos) {}
 
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
     private final BiConsumer<Ticket, Receipt> found;
     private final Map<Ticket.Ref, Ticket> asked = new HashMap<>();
+    private final SequencedMap<Ticket.Ref, Awaited> awaited = new LinkedHashMap<>();
     private final Set<Ticket.Ref> hinted = new HashSet<>();
     private final ArrayDeque<Hint> hints = new ArrayDeque<>();
     private int fetching;
@@ -45,20 +49,48 @@ final class Inquiries {
     }
 
     void ask(Ticket ticket) {
-        if (asked.size() >= MAX_ASKED || asked.putIfAbsent(ticket.ref(), ticket) != null) return;
-        Letter letter = post.send(ticket.payer(), Note.encode(new Note.Inquiry(ticket.ref(), ticket.id())));
+        if (asked.size() >= MAX_ASKED
+                || hinted.contains(ticket.ref())
+                || asked.putIfAbsent(ticket.ref(), ticket) != null) return;
+        Letter letter = post.send(ticket.payer(), Note.encode(new Note.Inquiry(ticket)));
         loop.after(PATIENCE, () -> {
             asked.remove(ticket.ref());
             if (letter != null) post.withdraw(ticket.payer(), letter);
         });
     }
 
-    /// Takes a hint about an offer that it has asked about, or else about this open one.
-    void hinted(int from, Note.Unpaid hint, @Nullable Ticket open) {
+    /// Asks about it from time to time.
+    void await(Ticket overdue) {
+        awaited.putLast(overdue.ref(), new Awaited(overdue, loop.nanoTime() + PATIENCE.toNanos()));
+    }
+
+    void giveUp(Ticket.Ref overdue) {
+        awaited.remove(overdue);
+    }
+
+    Ticket.Ref longestAwaited() {
+        return awaited.firstEntry().getKey();
+    }
+
+    /// It leaves room for what the bank's system asks.
+    void remind() {
+        for (int i = 0; i < REMINDERS_AT_ONCE && !awaited.isEmpty() && asked.size() < MAX_ASKED / 2; i++) {
+            Awaited next = awaited.firstEntry().getValue();
+            if (next.dueNanos - loop.nanoTime() > 0) return;
+            await(next.ticket);
+            ask(next.ticket);
+        }
+    }
+
+    boolean isIdle() {
+        return awaited.isEmpty() && asked.isEmpty() && hinted.isEmpty();
+    }
+
+    /// Takes a hint about this open offer, or else about one that it has asked about.
+    void hinted(Note.Unpaid hint, @Nullable Ticket open) {
         Ticket ticket = open != null ? open : asked.get(hint.ref());
-        boolean isWanted = ticket != null && ticket.payer() == from && hint.height() >= 1 && hints.size() < MAX_ASKED;
-        if (!isWanted || !hinted.add(hint.ref())) return;
-        hints.add(new Hint(requireNonNull(ticket), hint.height(), hint.index()));
+        if (ticket == null || hint.height() < 1 || hints.size() >= MAX_HINTS || !hinted.add(hint.ref())) return;
+        hints.add(new Hint(ticket, hint.height(), hint.index()));
         followHints();
     }
 
@@ -76,9 +108,13 @@ final class Inquiries {
         }
     }
 
-    private static boolean showsUnpaid(Receipt receipt, Ticket ticket) {
+    /// A credit is left to the feed.
+    private boolean showsUnpaid(Receipt receipt, Ticket ticket) {
+        boolean isCredit = receipt.outcome() == Outcome.APPLIED
+                && receipt.operation() instanceof Operation.Transfer paid
+                && paid.to().bank() == gateway.bank();
         return receipt.proof().bank() == ticket.payer()
                 && receipt.operation().id().equals(ticket.id())
-                && receipt.outcome() != Outcome.APPLIED;
+                && !isCredit;
     }
 }

@@ -14,21 +14,26 @@ sealed interface Note extends Writable {
             .with(1, Offer.class, Offer::read)
             .with(2, Answer.class, in -> new Answer(SignedVerdict.read(in)))
             .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()))
-            .with(4, Inquiry.class, in -> new Inquiry(Ticket.Ref.read(in), Ticket.readId(in)));
+            .with(4, Inquiry.class, in -> new Inquiry(Ticket.read(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
-    record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes xml) implements Note {
+    record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml) implements Note {
         static Offer read(Reader in) {
             UUID id = Ticket.readId(in);
             int keyId = in.u16() << Short.SIZE | in.u16();
             return new Offer(
-                    id, keyId, new Bytes(in.raw(Seal.SALT_BYTES)), in.u64(), new Bytes(in.bytes(in.remaining())));
+                    id,
+                    keyId,
+                    new Bytes(in.raw(Seal.SALT_BYTES)),
+                    in.u64(),
+                    new Bytes(in.raw(Vouchers.BYTES)),
+                    new Bytes(in.bytes(in.remaining())));
         }
 
         @Override
         public void write(Writer out) {
             Ticket.writeId(out, id).u16(keyId >>> Short.SIZE).u16(keyId & 0xFFFF);
-            out.raw(salt.array()).u64(deadlineMs).put(xml);
+            out.raw(salt.array()).u64(deadlineMs).raw(voucher.array()).put(xml);
         }
     }
 
@@ -40,9 +45,7 @@ sealed interface Note extends Writable {
         }
     }
 
-    /// From the payer: where the ledger shows that an offer will never be paid. It is only a hint, which spares the
-    /// payee the
-    /// wait for the deadline.
+    /// From the payer: where the ledger has used an offer's id. It is only a hint, and the payee fetches the receipt.
     record Unpaid(Ticket.Ref ref, long height, int index) implements Note {
         @Override
         public void write(Writer out) {
@@ -51,11 +54,15 @@ sealed interface Note extends Writable {
     }
 
     /// From the payee. It is answered with an [Unpaid], or not at all.
-    record Inquiry(Ticket.Ref ref, UUID id) implements Note {
+    record Inquiry(Ticket ticket) implements Note {
         @Override
         public void write(Writer out) {
-            Ticket.writeId(out.put(ref), id);
+            out.put(ticket);
         }
+    }
+
+    static byte[] unpaid(Ticket.Ref ref, long height, int index) {
+        return encode(new Unpaid(ref, height, index));
     }
 
     static byte[] encode(Note note) {

@@ -22,6 +22,9 @@ final class Offers {
     /// The ledger's time is proven twice a second.
     private static final long PROOF_AGE_MS = 1_500;
 
+    /// After the deadline, for the gateway that made an offer to cancel it with the true reason.
+    private static final long GRACE_MS = 2_000;
+
     /// A verdict, or why there is none.
     sealed interface Heard {
         record Said(SignedVerdict verdict) implements Heard {}
@@ -77,6 +80,11 @@ final class Offers {
     void answered(int from, SignedVerdict verdict) {
         Open offer = open.get(verdict.word().ref());
         if (offer != null && offer.payee == from && isSignedBy(from, verdict)) close(offer, new Heard.Said(verdict));
+    }
+
+    /// Whether no gateway can be taken to look after it any more.
+    boolean isAbandoned(Ticket ticket) {
+        return !open.containsKey(ticket.ref()) && ticket.deadlineMs() + GRACE_MS <= nowMs();
     }
 
     void tick() {

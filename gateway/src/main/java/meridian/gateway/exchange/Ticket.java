@@ -16,9 +16,10 @@ import meridian.protocol.wire.Writer;
 /// All that any of the payee's gateways needs to find what became of an offer.
 ///
 /// @param ref stands for the payer, the id, the seal and the amount together
-/// @param deadlineMs the last ledger time at which it can be paid
-public record Ticket(int payer, UUID id, Ref ref, long deadlineMs) implements Writable {
-    private static final int BYTES = 42;
+/// @param deadlineMs the last ledger time at which this copy can be paid
+/// @param voucher see [Vouchers]
+public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference seal, Bytes voucher) implements Writable {
+    private static final int BYTES = 42 + Reference.MAX_BYTES + Vouchers.BYTES;
 
     /// Names one payment's terms. A transfer has the same one only if it pays just what was offered.
     public record Ref(long high, long low) implements Writable {
@@ -52,11 +53,25 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs) implements Wr
     /// Reads what [#toString] wrote.
     public static Ticket parse(String text) {
         try {
-            return Reader.decode(
-                    Bytes.fromHex(text, BYTES).array(), in -> new Ticket(in.u16(), readId(in), Ref.read(in), in.u64()));
+            return Reader.decode(Bytes.fromHex(text, BYTES).array(), Ticket::read);
         } catch (MalformedException _) {
             throw new Invalid("invalid_ticket", "this is not the ticket of a message in the inbox");
         }
+    }
+
+    static Ticket read(Reader in) {
+        return new Ticket(
+                in.u16(),
+                readId(in),
+                Ref.read(in),
+                in.u64(),
+                Reference.of(in.raw(Reference.MAX_BYTES)),
+                new Bytes(in.raw(Vouchers.BYTES)));
+    }
+
+    /// Enough of its seal to write and read the reason of a cancel.
+    Seal unsalted() {
+        return new Seal(seal, "");
     }
 
     static UUID readId(Reader in) {
@@ -69,7 +84,7 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs) implements Wr
 
     @Override
     public void write(Writer out) {
-        writeId(out.u16(payer), id).put(ref).u64(deadlineMs);
+        writeId(out.u16(payer), id).put(ref).u64(deadlineMs).raw(seal.bytes()).raw(voucher.array());
     }
 
     @Override

@@ -49,6 +49,8 @@ public enum Obstacle {
     TOO_LATE_TO_ASK(17, "TM01", false),
     /// Such a bank is not asked, since its verdict would count for nothing.
     PAYEE_BANK_SUSPENDED(18, "AG11", false),
+    /// The gateway that offered it was lost, and the payee's bank asked after the deadline.
+    NOT_PAID_IN_TIME(19, "TM01", false),
     /// Too much waits for verdicts already, of that bank or in all.
     TOO_MANY_OFFERS(0, "", false);
 

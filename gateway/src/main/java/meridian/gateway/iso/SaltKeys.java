@@ -2,8 +2,10 @@ package meridian.gateway.iso;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 
 /// A bank's secrets for making salts. A salt follows from a secret and the content, so each of the bank's gateways
@@ -28,6 +30,15 @@ public final class SaltKeys {
 
     public Seal seal(Hash content) {
         return keys.getFirst().seal(content);
+    }
+
+    /// What only this bank can make of these terms, by the secret of that seal. Null if the secret is not here.
+    public @Nullable Hash vouchFor(Reference seal, Hash terms) {
+        for (Key key : keys) {
+            if (Seal.keyIdOf(seal).equals(OptionalInt.of(key.id)))
+                return Sha256.of("offer-voucher/1", out -> out.put(key.secret).put(terms));
+        }
+        return null;
     }
 
     /// Null if the bank sealed with a secret that is not here.

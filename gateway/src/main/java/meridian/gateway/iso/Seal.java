@@ -37,7 +37,7 @@ public record Seal(Reference reference, String salt) {
     }
 
     /// The reference of the cancel that rejects this content.
-    Reference rejecting(Obstacle reason) {
+    public Reference rejecting(Obstacle reason) {
         return tagged(REJECTION, reason.number());
     }
 

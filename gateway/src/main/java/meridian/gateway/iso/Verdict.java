@@ -5,7 +5,6 @@ import meridian.client.Status;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
-import org.jspecify.annotations.Nullable;
 
 /// What a status report says about one transaction: ACSC and RJCT for the final answers of a [Settlement], and PDNG
 /// for the rest.
@@ -36,10 +35,9 @@ public record Verdict(String status, String code, String detail) {
     }
 
     /// What the payer's bank reports of the transaction with this seal, if this has used its id and moved nothing.
-    /// Without the seal, a cancel's reason cannot be read.
-    public static Verdict ofUnpaid(Receipt receipt, @Nullable Seal seal) {
+    public static Verdict ofUnpaid(Receipt receipt, Seal seal) {
         Outcome outcome = receipt.outcome();
-        String reason = seal != null && receipt.operation() instanceof Operation.Cancel cancel
+        String reason = receipt.operation() instanceof Operation.Cancel cancel
                 ? seal.reasonOf(cancel.reference()).orElse("")
                 : outcome.reason();
         return of(Answer.uncertified(Status.of(outcome), reason));

@@ -372,7 +372,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
-          description: The receipt of the transfer or the cancel, or else a proof that no credit came by the deadline.
+          description: The receipt of the transfer or the cancel.
           content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
         "202": { description: It may yet be paid. }
         "400": { $ref: "#/components/responses/Invalid" }

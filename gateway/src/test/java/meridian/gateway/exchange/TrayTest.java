@@ -8,12 +8,14 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
 import org.junit.jupiter.api.Test;
 
 class TrayTest {
-    private static final Ticket TICKET = new Ticket(0, new UUID(1, 2), new Ticket.Ref(3, 4), 0);
+    private static final Ticket TICKET =
+            new Ticket(0, new UUID(1, 2), new Ticket.Ref(3, 4), 0, Reference.NONE, new Bytes(new byte[0]));
 
     private long nanos;
     private final Tray tray = new Tray(

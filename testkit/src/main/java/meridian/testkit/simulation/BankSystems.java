@@ -196,7 +196,8 @@ public final class BankSystems {
         Life life = lives.get(gateway.name());
         if (life != null && life.core.equals(core)) return life;
         Loop loop = gateway.loop("messages");
-        life = new Life(core, new Exchange(core, loop, dice.fork(), new Fates(), () -> translator(core, loop)), loop);
+        life = new Life(
+                core, new Exchange(core, loop, dice.fork(), new Fates(), KEYS, () -> translator(core, loop)), loop);
         lives.put(gateway.name(), life);
         life.exchange.start();
         return life;

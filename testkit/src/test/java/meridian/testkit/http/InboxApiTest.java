@@ -32,7 +32,6 @@ import meridian.gateway.iso.Seal;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.proof.NoCreditProof;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.Reader;
 import meridian.testkit.http.SmallLedger.Answer;
@@ -220,9 +219,13 @@ class InboxApiTest extends MessagesOverHttp {
         ledger.stop(GATEWAY);
         ledger.start(GATEWAY);
 
-        assertTrue(NoCreditProof.verify(proofOf(offer), verifier())
-                .statement()
-                .startsWith("no transfer " + id + " of B01 credited B02"));
+        var cancel =
+                (Operation.Cancel) verifier().receipt(proofOf(offer)).value().operation();
+        assertEquals(id, cancel.id());
+        assertEquals(
+                List.of("RJCT TM01"),
+                statusesWithReasons(post("B01", "/v1/pacs.008", fresh(transaction(id, "B01-1", "B02-4", "1")))
+                        .text()));
         assertEquals(
                 "RJCT",
                 ledger.asBank("B02", "/v1/inbox/" + Json.text(offer, "ticket"), null)

@@ -2,28 +2,22 @@ package meridian.testkit.scenario;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Fate;
-import meridian.gateway.exchange.Lapses;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
-import meridian.protocol.json.Json;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
-import meridian.protocol.proof.NoCreditProof;
-import meridian.protocol.proof.Verifier;
 import meridian.protocol.roster.Role;
-import meridian.protocol.wire.MalformedException;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.BankSystems;
 import meridian.testkit.simulation.Consortium;
@@ -35,7 +29,6 @@ import meridian.testkit.simulation.machine.Dice;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.node.ObjectNode;
 
 /// A payment by message, through the loss of gateways and an outage. Every status is checked against the other bank's
 /// and
@@ -144,52 +137,91 @@ class AskThenPayTest {
         assertEquals(Verdict.PAID, sendAndWait(payerSpare, offer, message));
     }
 
-    @Test
-    void anOfferWhosePayerHasGoneLapsesWithAProofAndIsNeverRevived() {
+    private Ticket overdue() {
         Ticket ticket = offered();
         payer.wipe();
         systems.judge(payee, ticket, "");
-        assertEquals(
-                "not_paid_in_time",
-                next(payee, Delivery.Ended.class).fate().verdict().detail());
-
-        var file = (ObjectNode)
-                Json.parse(Json.toBytes(proveLapse(ticket).toJson(consortium.genesis(), consortium.roster())));
-        assertTrue(NoCreditProof.verify(file, verifier())
-                .statement()
-                .startsWith("no transfer " + offer.id() + " of B01 credited B02"));
-        assertThrows(MalformedException.class, () -> NoCreditProof.verify(file.put("payer", "B03"), verifier()));
-        payer.start();
-        String restamped = systems.pacs008(offer, PAYEE, 5);
-        assertTrue(sendAndWait(payer, offer, restamped).isRejection());
+        consortium.runFor(Duration.ofSeconds(9));
+        systems.ask(payee, ticket, _ -> {});
+        consortium.runFor(Duration.ofMillis(100));
+        return ticket;
     }
 
     @Test
-    void noLapseCanBeProvenOfAPaymentThatWasMade() {
-        Ticket ticket = offered();
-        systems.judge(payee, ticket, "");
-        consortium.runFor(Duration.ofSeconds(8));
-        NoCreditProof whole = proveLapse(ticket);
-        CompletableFuture<NoCreditProof> later =
-                new Lapses(payee.core(), () -> LONG).prove(ticket, ticket.deadlineMs());
-        consortium.await("a proof", later::isDone);
-        var gapped =
-                new NoCreditProof(0, offer.id(), whole.start(), later.join().stretches(), whole.handovers());
+    void aCopyWithANewStampIsNotPaidAfterThePayeeHasHeardARejection() {
+        Ticket first = overdue();
+        payee.wipe();
+        payee.start();
+        payer.start();
+        consortium.awaitService();
+        String restamped = systems.pacs008(offer, PAYEE, 5);
+        systems.send(payer, offer, restamped, LONG, _ -> {});
+        systems.judge(payee, next(payee, Delivery.Offered.class).ticket(), "");
 
-        later.join().verify(verifier());
-        assertThrows(MalformedException.class, () -> whole.verify(verifier()));
-        assertThrows(MalformedException.class, () -> gapped.verify(verifier()));
+        assertEquals(Verdict.PAID, sendAndWait(payer, offer, restamped));
+        assertEquals(Verdict.PAID, outcomeOf(first));
     }
 
-    private NoCreditProof proveLapse(Ticket ticket) {
-        CompletableFuture<NoCreditProof> proof =
-                new Lapses(payee.core(), () -> LONG).prove(ticket, ticket.deadlineMs() - 9000);
-        consortium.await("a proof", proof::isDone);
-        return proof.join();
+    @Test
+    void aVerdictHoldsForACopyThatComesAfterTheDeadline() {
+        var _ = overdue();
+        payer.start();
+        consortium.awaitService();
+        Verdict atPayer = sendAndWait(payer, offer, systems.pacs008(offer, PAYEE, 5));
+
+        assertEquals(Verdict.PAID, atPayer);
+        assertEquals(atPayer, next(payee, Delivery.Ended.class).fate().verdict());
     }
 
-    private Verifier verifier() {
-        return new Verifier(consortium.genesis(), consortium.domain().scheme());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPayerThatHasForgottenAnOfferCancelsItWhenThePayeeAsks(boolean isPayeeLostToo) {
+        Ticket ticket = overdue();
+        if (isPayeeLostToo) {
+            payee.wipe();
+            payee.start();
+        }
+        payer.start();
+        consortium.awaitService();
+        systems.poll(payer, 0, Duration.ZERO, _ -> {});
+        Verdict atPayee = isPayeeLostToo
+                ? outcomeOf(ticket)
+                : next(payee, Delivery.Ended.class).fate().verdict();
+
+        assertEquals(Verdict.rejected("TM01", "not_paid_in_time"), atPayee);
+        assertEquals(atPayee, sendAndWait(payer, offer, systems.pacs008(offer, PAYEE, 5)));
+    }
+
+    @Test
+    void nobodyCanHaveAnIdCancelledEarlyOrThatWasNotOfferedToIt() {
+        Ticket real = offered();
+        payer.wipe();
+        payee.wipe();
+        payer.start();
+        payee.start();
+        consortium.awaitService();
+        systems.poll(payer, 0, Duration.ZERO, _ -> {});
+        var early = new Ticket(0, real.id(), real.ref(), 1, real.seal(), real.voucher());
+        var other =
+                new Ticket(0, consortium.bank(0).newId(), real.ref(), real.deadlineMs(), real.seal(), real.voucher());
+        consortium.runFor(Duration.ofSeconds(12));
+        for (Ticket forged : List.of(early, early, other, other)) {
+            systems.ask(payee, forged, _ -> {});
+            systems.ask(consortium.bank(2).gateway(), real, _ -> {});
+            consortium.runFor(Duration.ofSeconds(3));
+            assertNull(consortium.checker().banks().placementOf(0, forged.id()));
+        }
+
+        assertTrue(outcomeOf(real).isRejection());
+    }
+
+    private Verdict outcomeOf(Ticket ticket) {
+        var fates = new ArrayList<Fate>();
+        for (int second = 0; fates.isEmpty() && second < LONG.toSeconds(); second++) {
+            systems.ask(payee, ticket, fates::add);
+            consortium.runFor(Duration.ofSeconds(1));
+        }
+        return fates.getFirst().verdict();
     }
 
     @Test

@@ -207,14 +207,6 @@ public final class Reads implements Guests.Lookups {
         });
     }
 
-    public CompletableFuture<Anchor> anchorAt(long height, long deadlineNanos) {
-        return queries.ask(
-                new Question.ResultAt(height),
-                Nodes.Route.ARCHIVES,
-                deadlineNanos,
-                (_, anchor) -> anchor.commit().height() == height ? anchor : null);
-    }
-
     /// See [Acceptances#reserve].
     public CompletableFuture<List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
         if (!tenure.seeksWriter()) return completedFuture(reserveHere(wanted, readMs));
