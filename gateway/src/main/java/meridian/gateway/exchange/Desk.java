@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,7 +49,7 @@ final class Desk implements Credits.Listener {
     /// An offer that is open for this long has outlived the usual limit, so its payer is asked.
     private static final long OVERDUE_NANOS = 10_000_000_000L;
 
-    /// Beyond these, a payer's oldest is forgotten, and only its ticket finds the outcome.
+    /// Beyond these, one of the payer with the most is forgotten, and only its ticket finds the outcome.
     private static final int MAX_OVERDUE = 50_000;
 
     private static final int OVERDUE_AT_ONCE = 64;
@@ -263,9 +264,10 @@ final class Desk implements Credits.Listener {
             forget(offer);
             return;
         }
-        Inquiries at = inquiriesAt(offer.ticket.payer());
-        at.await(offer.ticket);
-        if (open.size() - byDeadline.size() > MAX_OVERDUE) forget(requireNonNull(open.get(at.longestAwaited())));
+        inquiriesAt(offer.ticket.payer()).await(offer.ticket);
+        if (open.size() - byDeadline.size() <= MAX_OVERDUE) return;
+        Inquiries most = Collections.max(inquiries.values(), Comparator.comparingInt(Inquiries::awaited));
+        forget(requireNonNull(open.get(most.longestAwaited())));
     }
 
     private void unpaid(Ticket ticket, Receipt receipt) {

@@ -68,6 +68,10 @@ final class Inquiries {
         awaited.remove(overdue);
     }
 
+    int awaited() {
+        return awaited.size();
+    }
+
     Ticket.Ref longestAwaited() {
         return awaited.firstEntry().getKey();
     }

@@ -50,6 +50,9 @@ public final class Agreement {
                 earlier == null || earlier.equals(status),
                 () -> offer + " was " + earlier + ", and then " + status + " for the " + who);
         requireTrue(offer, status);
+        BANKS_AGREE.require(
+                checker.banks().placementOf(offer.payer(), offer.id()) != null,
+                () -> offer + " was " + status + " for the " + who + ", and can still be paid");
     }
 
     /// For when nothing is under way any more.

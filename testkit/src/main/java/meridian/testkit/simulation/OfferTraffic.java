@@ -76,11 +76,16 @@ public final class OfferTraffic {
         isFinishing = true;
         consortium.await(
                 "an outcome of every offer",
-                () -> (openAtPayer.isEmpty() && openAtPayee.isEmpty())
+                () -> (openAtPayer.isEmpty() && openAtPayee.values().stream().noneMatch(this::isOwed))
                         || !consortium.checker().isWithinFaultModel());
         isFinished = true;
         systems.agreement().requireLedgerExplained();
         return paid;
+    }
+
+    /// A rogue may leave an id unused and pay it at any later time, so no final status of that offer would be true.
+    private boolean isOwed(Ticket ticket) {
+        return systems.isHonest(ticket.payer()) || systems.agreement().isPaid(new Offer(ticket.payer(), ticket.id()));
     }
 
     private Bytes changed(Bytes parcel) {
