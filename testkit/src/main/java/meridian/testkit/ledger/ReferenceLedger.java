@@ -133,8 +133,8 @@ public final class ReferenceLedger {
     }
 
     private boolean areEnough(Set<Integer> banks, int beneficiary) {
-        List<Integer> standing = roster.governors().stream()
-                .filter(bank -> !bank.suspended() && !(guardsMoney && bank.barred()))
+        List<Integer> standing = roster.banks().stream()
+                .filter(bank -> bank.charter().governs() && !bank.suspended() && !(guardsMoney && bank.barred()))
                 .map(Bank::index)
                 .toList();
         List<Integer> heard = standing.stream()
@@ -151,9 +151,19 @@ public final class ReferenceLedger {
     }
 
     private boolean mayOpenAnother(int bank) {
-        long total = roster.allAccounts();
-        return opened.getOrDefault(bank, 0L) < roster.quotasOf(bank).accounts()
-                && opened.values().stream().reduce(0L, Long::sum) < total;
+        long total = roster.parameters().get(Parameter.NEW_ACCOUNTS);
+        long sharers = roster.banks().stream()
+                .filter(each -> each.charter().sharesEqually())
+                .count();
+        long share = total / Math.max(1, sharers);
+        long quota = share;
+        for (Bank each : roster.banks()) {
+            var own = each.charter().quotas();
+            if (own == null) continue;
+            total += own.accounts() - (each.charter().sharesEqually() ? share : 0);
+            if (each.index() == bank) quota = own.accounts();
+        }
+        return opened.getOrDefault(bank, 0L) < quota && opened.values().stream().reduce(0L, Long::sum) < total;
     }
 
     private List<Outcome> allOrNone(int bank, List<Operation> group, long timeMs) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Await;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Receipt;
@@ -21,6 +23,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
+import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
@@ -57,6 +60,43 @@ class VoidsTest {
 
         assertTrue(ceremony.plan().last().height() < seen);
         assertEquals(List.of(payer), Doubt.unheard(ceremony.plan()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPlanThatLosesAParticipantsCertificateWithAllItsDisksNamesItOnlyIfItReports(boolean reports) {
+        Consortium scheme = Simulation.withSeed(1).cores(4).banks(5).start();
+        SimBank participant = scheme.bank(4);
+        String name = scheme.roster().bank(4).name();
+        long expiresMillis = scheme.chain().commitAt(scheme.chain().height()).timeMillis() + 60_000;
+        var proposal = new Proposal(1, expiresMillis, new Change.SetClass(name, false));
+        var _ = scheme.leader()
+                .replica()
+                .membership()
+                .submit(scheme.approved(proposal, scheme.roster().governors()));
+        scheme.await("a participant", () -> !scheme.roster().bank(4).governs());
+        scheme.runFor(ofSeconds(1));
+        List<SimNode> signers = scheme.members().subList(0, 3);
+        scheme.members().getLast().kill();
+        scheme.runFor(ofSeconds(1));
+        long seen = scheme.awaitCertificate(
+                        participant.account(0).pay(scheme.bank(0).account(1), 60))
+                .answer()
+                .height();
+        scheme.runFor(ofSeconds(1));
+
+        scheme.hosts().forEach(Host::kill);
+        signers.forEach(SimNode::wipe);
+        scheme.banks().forEach(bank -> bank.gateway().wipe());
+
+        var ceremony = new Ceremony(scheme, scheme.newDice())
+                .reporting(report -> report.offering(
+                        report.offers(), OptionalLong.of(report.bank().equals(name) ? seen : 0), report.timeMillis()));
+        assertThrows(AssertionError.class, (reports ? ceremony.joinedBy(participant) : ceremony)::hold);
+
+        assertTrue(ceremony.plan().last().height() < seen);
+        assertEquals(reports ? List.of(name) : List.of(), Doubt.unheard(ceremony.plan()));
+        assertEquals(reports ? 0 : 1, Doubt.silentParticipants(ceremony.plan()));
     }
 
     /// The checker cannot take a block back, so the restart is that of a second run from the same genesis.

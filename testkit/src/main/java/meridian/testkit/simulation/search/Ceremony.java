@@ -46,6 +46,7 @@ public final class Ceremony {
     private final EpochChain founding;
     private final long nowMillis;
     private final Set<Commit> presented = new HashSet<>();
+    private final Set<Integer> volunteers = new HashSet<>();
     private UnaryOperator<Report> retold = UnaryOperator.identity();
     private @Nullable Owed owed;
     private @Nullable Plan lastPlan;
@@ -66,6 +67,12 @@ public final class Ceremony {
         return this;
     }
 
+    /// Has this participant report too.
+    public Ceremony joinedBy(SimBank participant) {
+        volunteers.add(participant.index());
+        return this;
+    }
+
     /// Holds the plan to these certificates, the early ones included.
     public Ceremony owing(Owed certificates) {
         owed = certificates;
@@ -76,12 +83,13 @@ public final class Ceremony {
     /// drops a block that only a lost member had signed, since the checker cannot take a block back. Nor can it if
     /// old blocks went with the disks, since a gateway may need them to open.
     public boolean hold() {
-        // Participants stay silent, and their gateways go on running.
+        // Other participants stay silent, and their gateways go on running.
         consortium.banks().stream()
-                .filter(bank -> roster.bank(bank.index()).governs())
+                .filter(bank -> takesPart(bank.index()))
                 .forEach(bank -> bank.gateways().forEach(Host::kill));
         List<Report.Signed> reports = new ArrayList<>();
-        for (Bank bank : roster.governors()) {
+        for (Bank bank : roster.banks()) {
+            if (!takesPart(bank.index())) continue;
             Report.Signed report = report(bank);
             // The plan refuses a suspended bank's word, and names it so that it can be left out.
             if (!bank.suspended()) reports.add(report);
@@ -115,6 +123,10 @@ public final class Ceremony {
         nodes().forEach(Host::start);
         consortium.banks().forEach(bank -> bank.gateway().start());
         return true;
+    }
+
+    private boolean takesPart(int bank) {
+        return roster.bank(bank).governs() || volunteers.contains(bank);
     }
 
     /// Some banks may not sign, and their nodes then hear of the restart with no mark.
