@@ -35,6 +35,13 @@ of the code that follows epochs. So the gateway offers the act. Waiting only for
 no answer from members, but a revocation with a mistyped key would then look done at once. Members therefore answer: f+1 must say
 that it took effect, and 2f+1 that they refuse it, since f+1 refusals may be f liars and one member that lags.
 
+Revocations at first drew on a participant's ration of eight acts a day. Rotating its four keys takes six, so one replaced payment key later it
+could not revoke a stolen gateway key for three hours, and a readmission did not help. A larger ration would only move that point. Revocations are
+now free, since a bank can revoke only what it has added. The price: about 220 participants acting together, and not 512, can fill the room for participants' acts.
+The governors can then still revoke for one.
+
+Revoking its only gateway key left a participant with no answer and no way to add another, so the command now adds one first.
+
 A participant's vote to close the day was at first applied and not counted, as a barred bank's is. On a real cluster that read as
 success, so it is declined, `not_a_governor`. The simulator's model then found that an approval's other faults were named first.
 

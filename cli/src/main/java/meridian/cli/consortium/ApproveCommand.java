@@ -11,6 +11,7 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.protocol.act.Change;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +42,7 @@ public final class ApproveCommand implements Subcommand {
     }
 
     private void approve(Motion motion, OwnBank own) throws IOException, InterruptedException {
+        requireAVote(own);
         Change.SwitchRules rules = motion.rules();
         if (rules != null) Review.check(rules, own.cluster());
         if (!motion.banks().isEmpty())
@@ -69,11 +71,21 @@ public final class ApproveCommand implements Subcommand {
         return statement;
     }
 
+    private static void requireAVote(OwnBank own) throws IOException {
+        if (!OwnGateways.areTheOnlyWayFrom(own.cluster())) return;
+        boolean governs = KnownRoster.current(own.cluster())
+                .map(roster -> roster.bankNamed(own.name()))
+                .map(Bank::governs)
+                .orElse(true);
+        if (!governs) throw new CommandFailure(own.name() + " is a participant, and has no vote");
+    }
+
     private CommandFailure replaced() {
         return new CommandFailure(file + " has just been replaced by another proposal, which is not approved");
     }
 
     private void approve(ProposalFile proposed, OwnBank own) throws IOException, InterruptedException {
+        if (!(proposed.proposal().change() instanceof Change.Own)) requireAVote(own);
         Review.requirePresentForm(proposed.proposal());
         Review.check(proposed.proposal().change(), own.cluster());
         Terminal.note(own.name() + " approves, until "

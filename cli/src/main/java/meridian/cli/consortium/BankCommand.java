@@ -58,7 +58,10 @@ public final class BankCommand extends CommandGroup {
                     + " is suspended, so the key cannot pay; before it is reinstated, have the banks enact 'meridian propose revoke-key "
                     + own.name() + " " + key + "'");
         }
-        orByFile(() -> carriage.carry(own, new Change.RevokeKey(own.name(), revoked)));
+        orByFile(() -> {
+            if (!carriage.isByFile()) new KeyRotation(own).replaceIfOnlyWayIn(revoked);
+            carriage.carry(own, new Change.RevokeKey(own.name(), revoked));
+        });
         // Or a rotation by file would put it in force again.
         for (var kind : List.of(Change.KeyKind.PAYMENT, Change.KeyKind.GATEWAY, Change.KeyKind.TREASURY))
             new ChangingKey(own.keyFile(kind)).abandon(revoked);

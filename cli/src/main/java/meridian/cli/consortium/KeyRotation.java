@@ -63,6 +63,20 @@ final class KeyRotation {
         if (!isOnlyOne) finish(adopted, kind, keepsOld);
     }
 
+    /// A bank with no node would lose its way to the ledger with its only gateway key, and could not add another.
+    void replaceIfOnlyWayIn(PublicKey doomed) throws IOException, InterruptedException {
+        var kind = Change.KeyKind.GATEWAY;
+        if (!OwnGateways.areTheOnlyWayFrom(cluster) || !inForce(kind).equals(List.of(doomed))) return;
+        Terminal.note("That is the only gateway key, so a new one is made first. Give " + own.keyFile(kind)
+                + " to any gateway that reads a copy");
+        try {
+            var _ = replace(kind, false);
+            var _ = reloadGateways(kind);
+        } catch (CommandFailure failure) {
+            Terminal.note("It is revoked without one, since " + failure.getMessage());
+        }
+    }
+
     /// Makes the new key, and signs the act that adds it. Run again, it signs for the same key.
     void signInto(Carriage file, Change.KeyKind kind) throws IOException, InterruptedException {
         file.requireNewFile();
@@ -233,7 +247,7 @@ final class KeyRotation {
     }
 
     private Roster roster() throws IOException, InterruptedException {
-        return OwnGateways.areAllOf(cluster)
+        return OwnGateways.areTheOnlyWayFrom(cluster)
                 ? OwnGateways.rosterOf(cluster)
                 : OwnNodes.stateOf(cluster).roster();
     }

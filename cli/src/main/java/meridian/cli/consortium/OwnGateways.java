@@ -31,6 +31,17 @@ final class OwnGateways {
         return cluster.nodes().isEmpty() && !cluster.gateways().isEmpty();
     }
 
+    /// Also where the folder's nodes are only proposed, or have been removed.
+    static boolean areTheOnlyWayFrom(Cluster cluster) throws IOException {
+        if (areAllOf(cluster)) return true;
+        var processes = new Processes(cluster);
+        if (cluster.nodes().stream().anyMatch(node -> processes.find(node).isPresent())) return false;
+        return ConfirmedRoster.ask(cluster)
+                .filter(file ->
+                        cluster.nodes().stream().allMatch(node -> file.roster().node(node.name()) == null))
+                .isPresent();
+    }
+
     /// As a quorum confirms it now. A gateway that runs has time to connect, as it must after a change of its key.
     static Roster rosterOf(Cluster cluster) throws IOException, InterruptedException {
         return await(cluster, _ -> true).orElseThrow(() -> OwnNodes.noneServes(cluster));

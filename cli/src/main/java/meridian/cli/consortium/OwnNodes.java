@@ -92,7 +92,7 @@ public final class OwnNodes implements AutoCloseable {
 
     /// Through the folder's nodes, or its gateways if it has none.
     static void enact(Cluster cluster, Act.Governance act) throws IOException, InterruptedException {
-        if (OwnGateways.areAllOf(cluster)) {
+        if (OwnGateways.areTheOnlyWayFrom(cluster)) {
             OwnGateways.enact(cluster, act);
             return;
         }
@@ -174,7 +174,8 @@ public final class OwnNodes implements AutoCloseable {
     }
 
     static void requireProgress(Cluster cluster) throws IOException, InterruptedException {
-        if (OwnGateways.areAllOf(cluster) && ConfirmedRoster.ask(cluster).isPresent()) return;
+        if (OwnGateways.areTheOnlyWayFrom(cluster)
+                && ConfirmedRoster.ask(cluster).isPresent()) return;
         try (var nodes = new OwnNodes(cluster)) {
             if (nodes.awaitProgress()) return;
         }

@@ -90,7 +90,7 @@ public final class RosterCommand extends CommandGroup {
             description =
                     "The register of agents: which bank pays for each BIC and member id, from which settlement date.")
     void agents(@Mixin ClusterOption dir) throws IOException {
-        if (OwnGateways.areAllOf(dir.open())) {
+        if (OwnGateways.areTheOnlyWayFrom(dir.open())) {
             printAgentsOfGateway(dir.open());
             return;
         }
@@ -109,7 +109,7 @@ public final class RosterCommand extends CommandGroup {
 
     @Command(description = "The parameters, and where the folder has a node, the version of the rules.")
     void parameters(@Mixin ClusterOption dir) throws IOException {
-        MembershipState state = OwnGateways.areAllOf(dir.open()) ? null : OwnNodes.stateOf(dir.open());
+        MembershipState state = OwnGateways.areTheOnlyWayFrom(dir.open()) ? null : OwnNodes.stateOf(dir.open());
         Roster roster = state == null ? KnownRoster.requireSeen(dir.open()) : state.roster();
         var csv = new CsvOutput(Terminal.out(), "parameter", "value");
         for (Parameter parameter : Parameter.values())

@@ -10,6 +10,7 @@ import meridian.protocol.act.Change;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
@@ -26,6 +27,8 @@ final class GovernanceRules {
     private static final int FEWEST_OWN_ACTS_A_DAY = 8;
     private static final int MOST_OWN_ACTS_A_DAY = 64;
 
+    private static final String BURST_OF = "acts of ";
+    private static final String RATION_OF = "daily acts of ";
     private static final String OWN_NAMES_MARK = "own names";
 
     private GovernanceRules() {}
@@ -75,15 +78,17 @@ final class GovernanceRules {
             Approval approval = act.approvals().getFirst();
             require(approval.bank().equals(owner), "only " + owner + " can do that alone");
             approval.checkSigned(act.proposal(), draft.roster, draft.domain);
-            draft.spend("acts of " + owner, OWN_ACT_BURST, OWN_ACT_REFILL_TICKS);
-            if (draft.hasVersion2()) {
-                int ration = !draft.roster.requireBank(owner).governs()
+            draft.spend(BURST_OF + owner, OWN_ACT_BURST, OWN_ACT_REFILL_TICKS);
+            boolean governs = draft.roster.requireBank(owner).governs();
+            // A participant's small ration must never keep a stolen key in force. It can revoke only what it has added.
+            if (draft.hasVersion2() && (governs || !(own instanceof Change.RevokeKey))) {
+                int ration = !governs
                         ? FEWEST_OWN_ACTS_A_DAY
                         : Math.clamp(
                                 OWN_ACTS_A_DAY / draft.roster.governors().size(),
                                 FEWEST_OWN_ACTS_A_DAY,
                                 MOST_OWN_ACTS_A_DAY);
-                draft.spend("daily acts of " + owner, ration, Proposal.MAX_LIFE_OF_OWN_ACT.toMillis() / ration);
+                draft.spend(RATION_OF + owner, ration, Proposal.MAX_LIFE_OF_OWN_ACT.toMillis() / ration);
             }
             return Proposal.MAX_LIFE_OF_OWN_ACT;
         }
@@ -111,7 +116,13 @@ final class GovernanceRules {
                 AdmissionRules.withClass(draft, roster.requireBank(bank), governs);
             case Change.SetQuotas(var bank, var quotas) ->
                 AdmissionRules.withQuotas(draft, roster.requireBank(bank), quotas);
-            case Change.ReadmitBank(var bank) -> AdmissionRules.readmitted(draft, bank);
+            case Change.ReadmitBank(var bank) -> {
+                // Whoever had its old keys may have used these up.
+                if (NewForms.holdUnder(draft.rules.at(draft.now.height())))
+                    draft.allowances =
+                            draft.allowances.without(BURST_OF + bank.name()).without(RATION_OF + bank.name());
+                yield AdmissionRules.readmitted(draft, bank);
+            }
             case Change.SuspendBank(var name, var suspended) -> suspended(draft, roster.requireBank(name), suspended);
             case Change.AddNode(var bank, var node) ->
                 AdmissionRules.withNodes(

@@ -88,6 +88,31 @@ class AdmissionRulesTest {
     }
 
     @Test
+    void aParticipantRevokesItsKeysWithoutDrawingOnItsRation() {
+        c.enact(agreed(new Change.AdmitBanks(banks(1, PARTICIPANT))));
+        Bank bank = c.roster().requireBank("P0");
+
+        c.enact(c.alone("P0", new Change.RevokeKey("P0", bank.paymentKeys().getFirst())));
+        for (int i = 0; i < 8; i++) c.enact(newTreasuryKey());
+        c.assertRefused("too many daily acts", newTreasuryKey());
+        c.enact(c.alone("P0", new Change.RevokeKey("P0", bank.gatewayKeys().getFirst())));
+
+        assertEquals(List.of(), c.roster().requireBank("P0").gatewayKeys());
+    }
+
+    @Test
+    void aReadmissionRestoresTheRationThatAThiefHasUsedUp() {
+        c.enact(agreed(new Change.AdmitBanks(banks(1, PARTICIPANT))));
+        for (int i = 0; i < 8; i++) c.enact(newTreasuryKey());
+
+        described = 0;
+        c.enact(agreed(new Change.ReadmitBank(banks(1, PARTICIPANT).getFirst())));
+
+        for (int i = 0; i < 8; i++) c.enact(newTreasuryKey());
+        c.assertRefused("too many daily acts", newTreasuryKey());
+    }
+
+    @Test
     void atMost64GovernAndTheQuotasMustFitInASnapshot() {
         c.enact(agreed(new Change.AdmitBanks(banks(1, PARTICIPANT))));
         c.enact(agreed(new Change.AdmitBanks(banks(50, Charter.EQUAL))));

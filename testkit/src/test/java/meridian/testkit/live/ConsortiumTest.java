@@ -17,6 +17,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.Processes;
 import meridian.protocol.json.Json;
 import meridian.testkit.TestPorts;
+import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +94,15 @@ class ConsortiumTest {
                 .failedWith("no payment, gateway or treasury key of Ash");
         run("Ash", "bank rotate-key treasury --out", root.resolve("own.json"));
         run("Ash", "enact", root.resolve("own.json"));
+        var stolen = KeyFile.read(root.resolve("Ash/banks/Ash/gateway.key")).key();
+        run("Ash", "bank revoke-key " + stolen);
+        Path wish = root.resolve("wish.json");
+        run("Ash", "propose add-node standby-Ash=127.0.0.1:" + portOf("Ash") + " --out", wish);
+        Launcher.run("approve", wish, "--dir", root.resolve("Ash")).failedWith("has no vote");
+        run("Ash", "bank rotate-key treasury");
+        assertFalse(Launcher.run("roster", "banks", "--dir", root.resolve("Ash"))
+                .succeeded()
+                .contains(stolen.toString()));
         for (String list : List.of("banks", "nodes", "agents", "parameters")) run("Ash", "roster " + list);
         run("Ash", "pay Ash-1 Elm-1 0.50");
 
