@@ -31,7 +31,7 @@ public final class Callers {
 
         this.loop = loop;
 
-        wishes = new Wishes(loop::nanoTime);
+        wishes = new Wishes(loop::nanoTime, waiting::isEmpty);
         this.whyUnanswered = whyUnanswered;
     }
 

@@ -1,5 +1,6 @@
 package meridian.client.core.write;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import meridian.client.Basis;
 import meridian.protocol.message.ClientMessage.Subscribe;
@@ -13,14 +14,18 @@ public final class Wishes {
     private static final int BUSY_BATCHES = 50;
 
     private final LongSupplier clockNanos;
+    private final BooleanSupplier isIdle;
     private long lockedNanos;
     private long commitsNanos;
     private long countedNanos;
     private long countedBatches;
     private boolean isBusy;
+    private boolean wasIdle;
     private Subscribe sent = new Subscribe(0);
 
-    Wishes(LongSupplier clockNanos) {
+    /// @param isIdle whether no caller is waiting
+    Wishes(LongSupplier clockNanos, BooleanSupplier isIdle) {
+        this.isIdle = isIdle;
         this.clockNanos = clockNanos;
         countedNanos = clockNanos.getAsLong();
         lockedNanos = commitsNanos = countedNanos - MEMORY_NANOS;
@@ -32,11 +37,16 @@ public final class Wishes {
         if (basis == Basis.COMMIT) commitsNanos = clockNanos.getAsLong();
     }
 
-    /// Takes the length of the bank's chain.
+    /// Takes the length of the bank's chain. A late ledger makes a gateway send fewer batches. If that made it quiet,
+    /// lateness would triple the members' frames, so a busy gateway stays so while it always has callers waiting.
     public void tick(long batches) {
         long now = clockNanos.getAsLong();
+        boolean hasSentMany = batches - countedBatches >= BUSY_BATCHES;
+        isBusy |= hasSentMany;
+        wasIdle |= isIdle.getAsBoolean();
         if (now - countedNanos < MEMORY_NANOS) return;
-        isBusy = batches - countedBatches >= BUSY_BATCHES;
+        if (wasIdle) isBusy = hasSentMany;
+        wasIdle = false;
         countedBatches = batches;
         countedNanos = now;
     }

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class WishesTest {
     private long nowNanos;
-    private final Wishes wishes = new Wishes(() -> nowNanos);
+    private boolean isIdle;
+    private final Wishes wishes = new Wishes(() -> nowNanos, () -> isIdle);
 
     @Test
     void aQuietGatewayWantsEveryStatementAtOnce() {
@@ -30,6 +31,24 @@ class WishesTest {
         assertFalse(wishes.haveGrown());
 
         passSecond(300);
+        assertEquals(new Subscribe(1, false, false), wishes.renew(1));
+    }
+
+    @Test
+    void aGatewayThatALateLedgerHasSlowedAsksForNoMoreFrames() {
+        passSecond(150);
+        passSecond(160);
+        assertEquals(new Subscribe(1, false, false), wishes.renew(1));
+
+        isIdle = true;
+        passSecond(170);
+        assertEquals(new Subscribe(1, true, true), wishes.renew(1));
+    }
+
+    @Test
+    void aGatewayIsBusyAsSoonAsItHasSentEnough() {
+        nowNanos += 300_000_000;
+        wishes.tick(50);
         assertEquals(new Subscribe(1, false, false), wishes.renew(1));
     }
 
