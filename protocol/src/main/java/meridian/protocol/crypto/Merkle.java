@@ -2,7 +2,9 @@ package meridian.protocol.crypto;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /// The binary Merkle tree of RFC 6962: leaves are hashed behind a 0 byte, inner nodes behind a 1, and a node without
 /// a sibling moves up unchanged. The root does not fix the number of leaves, so whatever is signed must state it.
@@ -22,6 +24,32 @@ public final class Merkle {
             level = parents(hasher, level);
             levels.add(level);
         }
+    }
+
+    private Merkle(Merkle original) {
+        original.levels.forEach(level -> levels.add(level.clone()));
+    }
+
+    /// A tree with these leaves replaced. Only their paths are hashed, and this tree stays as it is.
+    public Merkle with(BitSet replaced, IntFunction<Hash> leafHash) {
+        var next = new Merkle(this);
+        replaced.stream().forEach(leaf -> leafHash.apply(leaf).copyTo(next.levels.getFirst(), leaf * Hash.BYTES));
+        var hasher = Sha256.bulk();
+        BitSet changed = replaced;
+        for (int level = 1; level < levels.size(); level++) {
+            var parents = new BitSet(changed.length() / 2 + 1);
+            for (int node = changed.nextSetBit(0); node >= 0; node = changed.nextSetBit((node | 1) + 1)) {
+                parents.set(node / 2);
+                hashParent(hasher, next.levels.get(level - 1), next.levels.get(level), node / 2);
+            }
+            hasher.flush();
+            changed = parents;
+        }
+        return next;
+    }
+
+    public int leaves() {
+        return levels.getFirst().length / Hash.BYTES;
     }
 
     public static Merkle of(List<Hash> leafHashes) {
@@ -85,13 +113,14 @@ public final class Merkle {
     private static byte[] parents(BulkHasher hasher, byte[] level) {
         int nodes = level.length / Hash.BYTES;
         var parents = new byte[(nodes + 1) / 2 * Hash.BYTES];
-        for (int pair = 0; pair < nodes / 2; pair++) {
-            hasher.add(NODE, level, 2 * pair * Hash.BYTES, 2 * Hash.BYTES, parents, pair * Hash.BYTES);
-        }
+        for (int parent = 0; 2 * parent < nodes; parent++) hashParent(hasher, level, parents, parent);
         hasher.flush();
-        if (nodes % 2 == 1) {
-            System.arraycopy(level, level.length - Hash.BYTES, parents, parents.length - Hash.BYTES, Hash.BYTES);
-        }
         return parents;
+    }
+
+    private static void hashParent(BulkHasher hasher, byte[] level, byte[] parents, int parent) {
+        int left = 2 * parent * Hash.BYTES;
+        if (left + Hash.BYTES == level.length) System.arraycopy(level, left, parents, parent * Hash.BYTES, Hash.BYTES);
+        else hasher.add(NODE, level, left, 2 * Hash.BYTES, parents, parent * Hash.BYTES);
     }
 }

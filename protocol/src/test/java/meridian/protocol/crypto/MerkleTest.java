@@ -3,6 +3,8 @@ package meridian.protocol.crypto;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,25 @@ class MerkleTest {
                 }
                 assertFalse(Merkle.proves(tree.root(), Hash.ZERO, leaf, size, tree.path(leaf)));
             }
+        }
+    }
+
+    @Test
+    void replacingAnyLeavesGivesTheTreeOfTheNewOnesAndKeepsTheOld() {
+        for (int size = 1; size <= 11; size++) {
+            var before = IntStream.range(0, size)
+                    .mapToObj(i -> Merkle.leaf(new byte[] {(byte) i}))
+                    .toList();
+            var tree = Merkle.of(before);
+            for (long subset = 0; subset < 1L << size; subset++) {
+                var replaced = BitSet.valueOf(new long[] {subset});
+                var after = new ArrayList<>(before);
+                replaced.stream().forEach(i -> after.set(i, Merkle.leaf(new byte[] {1, (byte) i})));
+                Merkle next = tree.with(replaced, after::get);
+                assertEquals(byDefinition(after), next.root());
+                assertEquals(Merkle.of(after).path(size / 2), next.path(size / 2));
+            }
+            assertEquals(byDefinition(before), tree.root());
         }
     }
 

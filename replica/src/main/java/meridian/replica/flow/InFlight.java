@@ -9,6 +9,9 @@ public final class InFlight {
     /// A leader may always have this much in flight, and every bank has a right to its even share of it.
     static final int ASSURED_BYTES = 1 << 20;
 
+    /// However many banks there are, half a share holds a batch of one transfer, so that a leader answers for it.
+    private static final int LEAST_SHARE_BYTES = 512;
+
     private final long[] bytesByBank;
     private long bytes;
 
@@ -37,6 +40,6 @@ public final class InFlight {
     }
 
     private long shareBytes() {
-        return ASSURED_BYTES / bytesByBank.length;
+        return Math.max(LEAST_SHARE_BYTES, ASSURED_BYTES / bytesByBank.length);
     }
 }

@@ -2,13 +2,13 @@ package meridian.replica.flow;
 
 import static java.lang.System.Logger.Level.WARNING;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.LogUsage;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// What each bank may still add to the block log, by the last block that this node has executed.
 ///
@@ -19,17 +19,21 @@ import meridian.protocol.roster.Roster;
 public final class LogShares {
     private static final System.Logger LOG = System.getLogger(LogShares.class.getName());
 
-    private record Share(long sequence, long leftBytes) {}
+    /// How many banks are looked at after each block, in turn, for a share that is used up and not yet in the log.
+    private static final int REVIEWED_PER_BLOCK = 32;
+
+    private record Known(List<BankState> banks, Roster roster, long timeMillis) {}
 
     private final BitSet reported = new BitSet();
-    private volatile Share[] shares = {};
+    private int reviewed;
+    private volatile @Nullable Known latest;
 
     /// Takes the banks' states after each executed block, or from a snapshot.
     public void follow(List<BankState> banks, Roster roster, long timeMillis) {
-        var next = new Share[banks.size()];
-        Arrays.setAll(next, i -> new Share(banks.get(i).head().sequence(), leftBytes(banks, i, roster, timeMillis)));
-        shares = next;
-        for (int bank = 0; bank < next.length; bank++) {
+        latest = new Known(List.copyOf(banks), roster, timeMillis);
+        for (int left = Math.min(REVIEWED_PER_BLOCK, banks.size()); left > 0; left--) {
+            int bank = reviewed % banks.size();
+            reviewed = bank + 1;
             if (!isUsedUp(bank) || reported.get(bank)) continue;
             reported.set(bank);
             LOG.log(
@@ -61,6 +65,7 @@ public final class LogShares {
         for (Batch batch : applied) addedBytes[batch.bank()] += batch.sizeBytes();
         long excess = 0;
         for (int bank = 0; bank < addedBytes.length; bank++) {
+            if (addedBytes[bank] == 0) continue;
             long overdrawn = -leftBytes(banks, bank, roster, timeMillis);
             excess += Math.clamp(overdrawn - Batch.MAX_SIZE_BYTES, 0, addedBytes[bank]);
         }
@@ -68,10 +73,11 @@ public final class LogShares {
     }
 
     private boolean hasRoom(int bank, long sequence, long spareBatches) {
-        Share[] known = shares;
-        if (bank >= known.length) return true;
-        long unexecuted = Math.max(0, sequence - known[bank].sequence());
-        return (unexecuted + spareBatches) * Batch.MAX_SIZE_BYTES < known[bank].leftBytes();
+        Known known = latest;
+        if (known == null || bank >= known.banks.size()) return true;
+        long unexecuted = Math.max(0, sequence - known.banks.get(bank).head().sequence());
+        return (unexecuted + spareBatches) * Batch.MAX_SIZE_BYTES
+                < leftBytes(known.banks, bank, known.roster, known.timeMillis);
     }
 
     private static long leftBytes(List<BankState> banks, int bank, Roster roster, long timeMillis) {

@@ -1,10 +1,8 @@
 package meridian.replica.ledger.rules;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
 import meridian.protocol.proof.BankState;
 
@@ -12,8 +10,7 @@ import meridian.protocol.proof.BankState;
 public final class Banks {
     private final List<BankState> states = new ArrayList<>();
     private final BitSet changed = new BitSet();
-    private byte[] leaves = new byte[0];
-    private Merkle tree = new Merkle(leaves);
+    private Merkle tree = Merkle.of(List.of());
 
     public Banks(List<BankState> initial) {
         states.addAll(initial);
@@ -39,15 +36,17 @@ public final class Banks {
 
     /// Goes back to earlier states of the same banks.
     void restore(List<BankState> earlier) {
-        for (int bank = 0; bank < earlier.size(); bank++) set(bank, earlier.get(bank));
+        for (int bank = 0; bank < earlier.size(); bank++) {
+            if (!earlier.get(bank).equals(get(bank))) set(bank, earlier.get(bank));
+        }
     }
 
     public Merkle tree() {
         if (changed.isEmpty()) return tree;
-        leaves = Arrays.copyOf(leaves, states.size() * Hash.BYTES);
-        changed.stream().forEach(bank -> states.get(bank).hash().copyTo(leaves, bank * Hash.BYTES));
+        tree = tree.leaves() == states.size()
+                ? tree.with(changed, bank -> get(bank).hash())
+                : Merkle.of(states.stream().map(BankState::hash).toList());
         changed.clear();
-        tree = new Merkle(leaves);
         return tree;
     }
 
