@@ -13,7 +13,7 @@ final class CostTable {
         Map<String, Double> measure() {
             String sites = members > 7 ? "national" : "reference";
             return new Census(Setup.of("--banks " + banks + " --members " + members + " --sites " + sites
-                            + " --rate 3000 --window-ms 1000 --warm-ms 200"))
+                            + " --rate 2000 --window-ms 500 --warm-ms 200"))
                     .run();
         }
 
