@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -153,6 +154,24 @@ class AuditedBlocksTest {
         watcher.start();
         consortium.awaitCaughtUp(watcher);
         assertEquals(forged.getFirst().height(), requireNonNull(alarm()).height());
+    }
+
+    @Test
+    void aFalseSignatureIsFoundAmongSoManyThatTheCoresShareThem() {
+        var seen = new ArrayList<StoredBlock>();
+        watcher.replica()
+                .catchup()
+                .inspectWith(blocks -> blocks.stream()
+                        .filter(real -> !real.block().batches().isEmpty())
+                        .forEach(seen::add));
+        consortium.checker().distrust(watcher.name());
+        consortium.await("two blocks with batches", () -> seen.size() >= 2);
+        var run = new ArrayList<>(Collections.nCopies(1000, seen.getFirst()));
+        run.add(withAFalseSignature(seen.getLast()));
+
+        watcher.replica().accountability().inspect(run);
+
+        assertEquals(run.getLast().height(), requireNonNull(alarm()).height());
     }
 
     /// A restart replays stored blocks without looking at their signatures.
