@@ -138,12 +138,14 @@ final class Acceptor implements AutoCloseable {
             channel.config().setAutoRead(true);
         }
 
-        /// Runs for each of the connection's streams.
+        /// Runs for each of the connection's streams, on a thread that must not wait for the lobby's lock.
         private void proved(Peer peer) {
             if (isKnown) return;
             isKnown = true;
-            leave();
-            loop.post(() -> door.proved(peer));
+            loop.post(() -> {
+                leave();
+                door.proved(peer);
+            });
         }
 
         void giveUp() {

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -17,8 +19,8 @@ import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import org.jspecify.annotations.Nullable;
 
-/// The peers that have dialled in, and the bound on how many streams each may hold. Thread-safe. Nodes come and go on
-/// the thread that orders blocks, so they share no lock with the gateways, which may come by the thousand.
+/// The peers that have dialled in, and the bound on how many streams each may hold. Thread-safe. Callers may come by
+/// the thousand, on threads that include those of ordering and results, so the nodes and each bank have their own lock.
 final class Callers {
     private static final System.Logger LOG = System.getLogger(Callers.class.getName());
     private static final int SESSIONS_PER_BANK = 8;
@@ -33,7 +35,7 @@ final class Callers {
     private final Endpoint endpoint;
     private final Function<Peer.Node, RemoteNode> remoteNodes;
     private final Map<Peer.Gateway, RemoteGateway> gateways = new ConcurrentHashMap<>();
-    private final Map<Integer, Integer> sessionsByBank = new HashMap<>();
+    private final Map<Integer, Set<Peer.Gateway>> sessionsByBank = new ConcurrentHashMap<>();
     private final Map<NodeLane, Deque<Stream>> nodes = new HashMap<>();
     private final AtomicLong refusals = new AtomicLong();
     private final TokenBucket warnings = new TokenBucket(1, Duration.ofNanos(1), System.nanoTime());
@@ -102,28 +104,36 @@ final class Callers {
         }
     }
 
-    /// The receiver is told under the lock, so that it hears of one gateway's comings and goings in order.
-    private synchronized void addGateway(Peer.Gateway peer, Lane lane, Stream stream, Channel channel) {
-        boolean isNew = !gateways.containsKey(peer);
-        if (isNew && sessionsByBank.getOrDefault(peer.bank(), 0) >= SESSIONS_PER_BANK) {
-            throw new Refusal(
-                    "too_many_gateways",
-                    endpoint.directory().roster().bank(peer.bank()).name() + " has " + SESSIONS_PER_BANK + " already");
+    /// The receiver is told under the bank's lock, so that it hears of one gateway's comings and goings in order.
+    private void addGateway(Peer.Gateway peer, Lane lane, Stream stream, Channel channel) {
+        Set<Peer.Gateway> sessions = sessionsOf(peer.bank());
+        synchronized (sessions) {
+            if (!sessions.contains(peer) && sessions.size() >= SESSIONS_PER_BANK) {
+                String bank = endpoint.directory().roster().bank(peer.bank()).name();
+                throw new Refusal("too_many_gateways", bank + " has " + SESSIONS_PER_BANK + " already");
+            }
+            stream.welcome();
+            sessions.add(peer);
+            gateways.computeIfAbsent(peer, _ -> new RemoteGateway(endpoint)).attach(lane, stream, channel.eventLoop());
+            if (lane == Lane.VOTES) endpoint.receiver().connected(peer);
         }
-        stream.welcome();
-        if (isNew) sessionsByBank.merge(peer.bank(), 1, Integer::sum);
-        gateways.computeIfAbsent(peer, _ -> new RemoteGateway(endpoint)).attach(lane, stream, channel.eventLoop());
-        if (lane == Lane.VOTES) endpoint.receiver().connected(peer);
     }
 
-    private synchronized void removeGateway(Peer.Gateway peer, Lane lane, Stream stream) {
-        RemoteGateway gateway = gateways.get(peer);
-        if (gateway == null || !gateway.detach(lane, stream)) return;
-        if (gateway.isGone()) {
-            gateways.remove(peer);
-            sessionsByBank.merge(peer.bank(), -1, Integer::sum);
+    private void removeGateway(Peer.Gateway peer, Lane lane, Stream stream) {
+        Set<Peer.Gateway> sessions = sessionsOf(peer.bank());
+        synchronized (sessions) {
+            RemoteGateway gateway = gateways.get(peer);
+            if (gateway == null || !gateway.detach(lane, stream)) return;
+            if (gateway.isGone()) {
+                gateways.remove(peer);
+                sessions.remove(peer);
+            }
+            if (lane == Lane.VOTES && endpoint.isRunning()) endpoint.receiver().disconnected(peer);
         }
-        if (lane == Lane.VOTES && endpoint.isRunning()) endpoint.receiver().disconnected(peer);
+    }
+
+    private Set<Peer.Gateway> sessionsOf(int bank) {
+        return sessionsByBank.computeIfAbsent(bank, _ -> new HashSet<>());
     }
 
     private void turnedAway(Channel channel, String reason) {
