@@ -7,12 +7,12 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -91,7 +91,7 @@ public final class GatewayProcess implements AutoCloseable {
     /// Returns once every bank is restored, and serves each as soon as it is. Calls that come before a bank's opening
     /// is certified wait for it.
     ///
-    /// @throws StartupException if the settings, keys, data folder or port cannot be used
+    /// @throws StartupException if the settings, keys or port cannot be used, or no bank's data folder can
     public static GatewayProcess start(GatewaySettings settings, Path data, ClientSettings tuning) {
         var process = new GatewayProcess();
         process.resources.closeIfFails(() -> process.open(settings, data, tuning));
@@ -157,16 +157,26 @@ public final class GatewayProcess implements AutoCloseable {
                 return own;
             }
         }
-        var opening = new ArrayList<Future<Map<Token, Caller>>>();
+        var opening = new LinkedHashMap<HostedBank, Future<Map<Token, Caller>>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE);
                 var restorers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> {
                 var queue = RocksStore.hasIndex(config.data()) ? openers : restorers;
-                opening.add(queue.submit(() -> new Opener().open(bank, config)));
+                opening.put(bank, queue.submit(() -> new Opener().open(bank, config)));
             });
         }
         var byToken = new LinkedHashMap<Token, Caller>();
-        opening.forEach(callers -> byToken.putAll(opened(callers)));
+        requireAny(opening.sequencedValues());
+        opening.forEach((bank, attempt) -> {
+            if (attempt.state() == Future.State.SUCCESS) {
+                byToken.putAll(attempt.resultNow());
+                return;
+            }
+            Throwable cause = attempt.exceptionNow();
+            LOG.log(Level.ERROR, "cannot open the gateway of " + bank.bank() + ": " + cause);
+            api.cannotOpen(bank.bank(), cause instanceof StartupException named ? named.code() : "internal_error");
+            revival.stopped(bank.bank(), cause, () -> new Opener().open(bank, configuring.apply(bank)));
+        });
         names = settings.banks().stream().map(HostedBank::bank).toList();
         rehearsal = byToken.values().stream()
                 .filter(caller -> caller.grant().scopes().contains(Scope.PAY))
@@ -197,10 +207,11 @@ public final class GatewayProcess implements AutoCloseable {
         return tokens;
     }
 
-    private static <T> T opened(Future<T> finished) {
-        if (finished.state() == Future.State.SUCCESS) return finished.resultNow();
-        if (finished.exceptionNow() instanceof RuntimeException refusal) throw refusal;
-        throw new IllegalStateException("a bank's gateway could not be opened", finished.exceptionNow());
+    private static void requireAny(SequencedCollection<? extends Future<?>> finished) {
+        if (finished.isEmpty() || finished.stream().anyMatch(each -> each.state() == Future.State.SUCCESS)) return;
+        Throwable cause = finished.getFirst().exceptionNow();
+        if (cause instanceof RuntimeException refusal) throw refusal;
+        throw new IllegalStateException("no bank's gateway could be opened", cause);
     }
 
     private static <T> T orRefuse(Supplier<T> reading) {

@@ -14,6 +14,7 @@ import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.gateway.api.Api;
 import org.jspecify.annotations.Nullable;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
@@ -155,20 +156,24 @@ public final class Startup {
     /// A gateway's code is only its first bank's, so each of them is asked.
     private boolean isAsWellAsItGets(ClusterHttp http, Entry process, HttpResponse<byte[]> health) {
         if (health.statusCode() == 200) return true;
-        if (!isBarredFromPaying(health)) return false;
+        if (!isBarredFromPaying(process, health)) return false;
         boolean isSettled = cluster.gateways().stream()
                 .flatMap(writer -> cluster.gatewaysOf(writer.bank()).stream())
                 .filter(gateway -> gateway.name().equals(process.name()))
                 .allMatch(gateway -> http.probe(gateway, "/health/" + gateway.bank(), PROBE_TIMEOUT)
                         .join()
-                        .filter(own -> own.statusCode() == 200 || isBarredFromPaying(own))
+                        .filter(own -> own.statusCode() == 200 || isBarredFromPaying(process, own))
                         .isPresent());
         if (isSettled) Terminal.note(Survey.errorIn(health, "message"));
         return isSettled;
     }
 
     /// Waiting does not help a gateway whose bank the ledger will not let pay, and the cure may need it running.
-    private static boolean isBarredFromPaying(HttpResponse<byte[]> health) {
+    ///
+    /// @throws CommandFailure if the bank's folder cannot be opened
+    private boolean isBarredFromPaying(Entry process, HttpResponse<byte[]> health) {
+        if (Survey.errorIn(health, "error").equals(Api.CANNOT_OPEN))
+            throw new CommandFailure(Survey.errorIn(health, "message") + "; see " + cluster.logOf(process));
         return List.of("bank_suspended", "key_not_in_force", "share_used_up").contains(Survey.errorIn(health, "error"));
     }
 

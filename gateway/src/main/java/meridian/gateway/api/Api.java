@@ -36,6 +36,9 @@ public final class Api {
 
     public static final String STALE_HEADER = "meridian-stale";
 
+    /// The error for a bank whose data folder needs an operator.
+    public static final String CANNOT_OPEN = "cannot_open";
+
     /// A receipt or a proof takes many times the memory of the request for it.
     private static final int WEIGHT_OF_PROOFS = 16;
 
@@ -45,6 +48,7 @@ public final class Api {
     private final Map<Token, String> banks;
     private final Map<Token, Caller> callers = new ConcurrentHashMap<>();
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
+    private final Map<String, String> whyNotOpen = new ConcurrentHashMap<>();
     private volatile boolean isStopping;
 
     /// `loopback` says whether only this machine can call. `banks` names each token's bank, to whose share of the
@@ -98,6 +102,11 @@ public final class Api {
     public void serve(Map<Token, Caller> byToken) {
         callers.putAll(byToken);
         byToken.values().forEach(caller -> tenants.put(caller.tenant().name(), caller.tenant()));
+    }
+
+    /// Until the bank is served, anyone who asks about it is told this code.
+    public void cannotOpen(String bank, String code) {
+        whyNotOpen.put(bank, code);
     }
 
     /// Adds a route that takes only the given query parameters. A GET needs the scope `read`. Anything else needs
@@ -179,9 +188,10 @@ public final class Api {
 
     Caller authorize(Request request, List<Scope> anyOf) {
         Token token = Token.shownBy(request);
-        if (token == null || !banks.containsKey(token)) throw Token.unauthorized();
+        String bank = token == null ? null : banks.get(token);
+        if (bank == null) throw Token.unauthorized();
         Caller caller = callers.get(token);
-        if (caller == null) throw starting();
+        if (caller == null) throw notOpen(bank);
         for (Scope scope : anyOf) {
             if (caller.may(scope)) return caller;
         }
@@ -196,12 +206,15 @@ public final class Api {
     /// One of [#banks].
     Tenant tenant(String bank) {
         Tenant tenant = tenants.get(bank);
-        if (tenant == null) throw starting();
+        if (tenant == null) throw notOpen(bank);
         return tenant;
     }
 
-    private static HttpError starting() {
-        return new HttpError(503, "starting", "the gateway is starting");
+    private HttpError notOpen(String bank) {
+        String why = whyNotOpen.get(bank);
+        return why == null
+                ? new HttpError(503, "starting", "the gateway is starting")
+                : new HttpError(503, CANNOT_OPEN, "the gateway of " + bank + " cannot be opened: " + why);
     }
 
     /// A read at the caller's own floor succeeds at a gateway that is cut off too, so its caller must be told to look
