@@ -10,6 +10,7 @@ import meridian.testkit.load.drive.Door;
 import meridian.testkit.load.drive.Driver;
 import meridian.testkit.load.drive.Feeds;
 import meridian.testkit.load.report.Figures;
+import meridian.testkit.load.traffic.AnswerLog;
 import meridian.testkit.load.traffic.FeedRead;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
@@ -52,13 +53,14 @@ final class HostRun {
         Terminal.note("warming up");
         Traffic prelude = workload.prelude(start);
         if (prelude != null)
-            new Driver(prelude, doors, workload.preludePace(), System.nanoTime()).run(_ -> {}, (_, _, _) -> {});
+            new Driver(prelude, doors, workload.preludePace(), System.nanoTime())
+                    .run(new AnswerLog(), _ -> {}, (_, _, _) -> {});
         long startNanos = System.nanoTime() + LEAD_NANOS;
         var terms = new Feeds.Terms(start.height(), start.accounts(), startNanos, workload.feedIntervalNanos());
         var feeds = new Feeds(workload.followsFeeds() ? doors : Map.of(), terms, traffic, figures);
         var progress = new Progress();
         Transcript load = new Driver(traffic, doors, workload.pace(), startNanos)
-                .run(figures::add, (nowNanos, answered, total) -> {
+                .run(new AnswerLog(workload.followsFeeds()), figures::add, (nowNanos, answered, total) -> {
                     if (!isMeasuring && nowNanos >= workload.period().startNanos()) {
                         isMeasuring = true;
                         onMeasuring.run();

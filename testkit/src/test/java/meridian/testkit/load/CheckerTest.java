@@ -118,6 +118,17 @@ class CheckerTest {
     }
 
     @Test
+    void everyRequestIsConfirmedThoughItContinuesAnother() {
+        for (int first = 0; first < 8; first += 2)
+            answers.add(new Answers(0, first, 2, APPLIED.code(), 11, first, Basis.VOTED, 0));
+        int[] finalIndexes = {0, 1, 4, 5, 2, 3, 6, 7};
+        confirm(sequence -> new Answer(Status.APPLIED, "", 11, finalIndexes[sequence], true, Basis.COMMIT));
+        assertEquals(
+                List.of(2, 4),
+                revisions.stream().map(each -> each.early().firstSequence()).toList());
+    }
+
+    @Test
     void aFeedMustHoldEachCreditOnceWithItsPlaceAndBalance() {
         answer(0, APPLIED, 11);
         var paid = new TransferFields();

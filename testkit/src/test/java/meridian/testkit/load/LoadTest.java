@@ -149,7 +149,7 @@ class LoadTest {
 
     @Test
     void theLogJoinsOnlyAnswersThatContinueEachOther() {
-        var log = new AnswerLog();
+        var log = new AnswerLog(true);
         var apart = List.of(
                 new Answers(7, 5, 1, 0, 40, 16, Basis.VOTED, 0),
                 new Answers(7, 7, 1, 0, 40, 17, Basis.VOTED, 0),

@@ -32,6 +32,7 @@ public final class Confirmation {
     private final Map<Integer, Door> doors;
     private final Map<Integer, List<Answers>> gathering = new TreeMap<>();
     private final Queue<Request> underWay = new ArrayDeque<>();
+    private final BitSet endsWithALast = new BitSet();
     private final BitSet givenUp = new BitSet();
     private final List<Revision> revisions = new ArrayList<>();
     private final Progress progress = new Progress();
@@ -61,6 +62,10 @@ public final class Confirmation {
     private void gather(Answers stretch) {
         if (!stretch.basis().isEarly()) return;
         List<Answers> ends = gathering.computeIfAbsent(stretch.bank(), _ -> new ArrayList<>());
+        // Where two stretches meet, one end is enough.
+        if (!ends.isEmpty() && endsWithALast.get(stretch.bank()) && stretch.continues(ends.getLast()))
+            ends.removeLast();
+        endsWithALast.set(stretch.bank(), stretch.count() > 1);
         ends.add(stretch.at(0));
         if (stretch.count() > 1) ends.add(stretch.at(stretch.count() - 1));
         if (ends.size() < PER_REQUEST) return;

@@ -46,8 +46,8 @@ public final class Driver {
     /// Returns once every transfer has an answer, or the time to wait for them is up.
     ///
     /// @param timed hears of each answer with its time, on the calling thread
-    public Transcript run(Consumer<Answers> timed, Watcher watcher) throws InterruptedException, ExecutionException {
-        var log = new AnswerLog();
+    public Transcript run(AnswerLog log, Consumer<Answers> timed, Watcher watcher)
+            throws InterruptedException, ExecutionException {
         Consumer<Answers> keep = timed.andThen(log::add);
         int threads = Math.clamp((long) Math.ceil(total * 1e9 / pace.endNanos() / RATE_PER_THREAD), 1, banks.size());
         try (ExecutorService pool = Executors.newFixedThreadPool(

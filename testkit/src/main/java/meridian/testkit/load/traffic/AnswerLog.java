@@ -9,19 +9,30 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import meridian.client.Basis;
+import meridian.protocol.operation.Outcome;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// A run's answers without their times. Those that continue each other are joined, and each stretch takes about ten
-/// bytes. They are filed by height, so that a reader unpacks only a few blocks at a time.
+/// A run's answers without their times. Those that continue each other are joined, unless each must still be confirmed.
+/// A stretch takes about ten bytes. They are filed by height, so that a reader unpacks only a few blocks at a time.
 public final class AnswerLog implements Writable {
     private static final int HEIGHTS_PER_PAGE = 16;
     private static final Basis[] BASES = Basis.values();
 
     private final NavigableMap<Long, PackedNumbers> pages = new TreeMap<>();
     private final Map<Integer, Answers> growing = new HashMap<>();
+    private final boolean areFeedsChecked;
     private long highestHeight;
+
+    public AnswerLog() {
+        this(false);
+    }
+
+    /// @param areFeedsChecked they show where every applied transfer ended up
+    public AnswerLog(boolean areFeedsChecked) {
+        this.areFeedsChecked = areFeedsChecked;
+    }
 
     /// The answers of a few heights.
     public record Page(long firstHeight, PackedNumbers packed) {
@@ -45,8 +56,9 @@ public final class AnswerLog implements Writable {
 
     public void add(Answers next) {
         highestHeight = Math.max(highestHeight, next.height());
+        boolean mayJoin = !next.basis().isEarly() || (areFeedsChecked && next.code() == Outcome.APPLIED.code());
         growing.merge(next.bank(), next, (last, _) -> {
-            if (next.continues(last)) return last.extendedBy(next.count());
+            if (mayJoin && next.continues(last)) return last.extendedBy(next.count());
             file(last);
             return next;
         });

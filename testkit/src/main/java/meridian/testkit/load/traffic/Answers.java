@@ -32,7 +32,7 @@ public record Answers(
         return new Answers(bank, firstSequence + offset, 1, code, height, firstIndex + offset, basis, answeredNanos);
     }
 
-    boolean continues(Answers earlier) {
+    public boolean continues(Answers earlier) {
         return firstSequence == earlier.firstSequence + earlier.count
                 && code == earlier.code
                 && basis == earlier.basis
