@@ -161,3 +161,18 @@ leader spaces its blocks out when they are slow to be certified, which would exp
 
 The four-core members changed leader about twenty times in the eight minutes before the last fix, and six times in the
 three after it, start-up included. We did not find out why.
+
+## A thousand banks at 200,000/s
+
+The guess was that execution would pass a core, at 7.7 µs a transfer. A harness ran the production classes on blocks of 999 banks
+with the national shares, and 100 million accounts drawn evenly. These are cores, by thread CPU time on a busy machine, without vector hashing:
+
+| A block every | Batches a second | Their signatures | The execution thread | Its helpers | Decoding | MB/s |
+|---|---|---|---|---|---|---|
+| 4 ms | 22,300 | 1.02 | 0.52 | 0.51 | 0.08 | 17 |
+| 6 ms, three runs | 19,200 | 1.18, 0.81, 0.84 | 0.47, 0.37, 0.39 | 0.36, 0.35, 0.34 | 0.10, 0.07, 0.07 | 16 |
+| 12 ms | 15,400 | 0.68 | 0.32 | 0.30 | 0.06 | 15 |
+
+The guess was wrong: blocks of this size already share their hashing out, and several share a root. Signatures were nearest to a
+core. They were spread by bytes, a core for each whole 512 KiB of a round, so any round under 1 MiB stayed on the thread that also decodes.
+They are now spread over all cores from 256 signatures on. That change was not timed by itself.
