@@ -45,6 +45,25 @@ One gateway process with eight banks over TLS, on a busy machine, so only CPU ti
 A read, a write and two wakings should cost about 15 µs, by estimate. Of what a call does cost, the kernel has 35%, over half of that in switching threads. Of the Java code, TLS has a fifth, reading
 JSON a seventh, and no single method 2%. A thread that sleeps between any two calls probably runs all of it from cold caches.
 
+## Together
+
+The same command, with 16 calls in a wait and the two changes that were kept. Ordering had also become quicker, so compare only within this table. One run each.
+*Typical* is the p99 of the median quarter second.
+
+| Rate | Through | p50, ms | Typical, ms | Worst bank's p99, ms | Caller, ms | Cores in all |
+|---|---|---|---|---|---|---|
+| 60,000/s | The SDK | 46 | 67 | 124 | 1.3 | 22.7 |
+| | Arrays | 59 | 115 | 227 | 6.8 | 25.7 |
+| 15,000/s | The SDK | 42 | 51 | 62 | 0 | 19.1 |
+| | Arrays | 49 | 68 | 133 | 3.7 | 24.4 |
+| | Single transfers | 52 | 72 | 3,826 | 186 | 26.6 |
+
+At 60,000/s the compilers now take 0.6 cores, as with the SDK, and the HTTP threads 1.9. **The goal is missed on this machine.** Of the 14 ms between the medians, under 6 are the caller's.
+The rest is in the ledger's own stages, probably because HTTP's three cores are taken from the members. Separate machines would show that, and were not tried.
+
+Single transfers fell 4 s behind in the warm-up, and caught up 20 s after the load began. From then on the p99 of each second was 67 to 179 ms. Still to try: a writer that
+[rehearses](gateway-failover.md) as a spare does, and with TLS.
+
 ## Wrong guesses
 
 - I expected the JDK's TLS to be much of the cost. It is 6%.

@@ -49,6 +49,9 @@ has one of its own, since Linux may share the CPU between sessions first.
 With the patch and the release's new compiler flags, the whole drill of 60 s passed twice. Refusals had a p99 of 25 and 36 ms, with 104% and 114% of capacity certified. The first
 run's capacity was taken on a cold cluster, so it offered only 5.5 times the later one. An independent load of 650,000/s had a p99 of 23 ms.
 
+With the niceness taken late, the drill ran once and **failed on its rate**: refusals had a p99 of 29 ms, and 291,000/s were certified, which was 82% of capacity. A second cluster ran on other cores of the
+machine for much of the overload, but had probably ended when the warm capacity was taken. That may be the cause, and was not checked. Neither was the blackout timed again.
+
 ## What failed
 
 - **I expected the large reads to be the cure.** They cut the socket threads' time by an eighth at most, and none of the three small changes can be told from noise alone.
@@ -76,8 +79,18 @@ A lower pace is not enough on few cores. These are single runs of `quiet-bank` o
 | 48 MiB/s | 9.1 to 21.6, 16.5 to 92 | 7.1 to 146, 17.4 to 305 | 459,000/s |
 | 16 MiB/s, not kept | 7.6 to 11.4, 17.5 to 50 | 7.3 to 13.1, 14.5 to 70 | 191,000/s |
 
-There the flood takes all the cores. Whether the niceness made that worse, by slowing the members, was not measured. Still to try: a limit on a bank's batches under way
-that follows the other banks' waits.
+There the flood takes all the cores. Whether the niceness made that worse, by slowing the members, was not measured.
+
+A fixed limit on a bank's operations under way does far more than a pace. These are single runs on 8 + 4 cores with [a patch](who-gets-the-cores-window.patch), the late niceness and the data in memory, each beside one other cluster:
+
+| A bank signs while it has under way fewer than | A flood: p50, p99, ms | Certified in the flood |
+|---|---|---|
+| 4 MiB, as it is | 5.7 to 212, 10.9 to 527 | 374,000/s |
+| 4,000 operations, in batches of at most 2,000 | 5.3 to 14.6, 8.9 to 42 | 239,000/s |
+| 1,000, in batches of 500 | 5.2 to 8.3, 9.7 to 19.6 | 131,000/s |
+
+So the quiet bank waits behind the flooder's signed batches. Neither limit reaches 1.5 times, and neither can be a default: with answers after 100 ms, 4,000 would hold a bank to 40,000/s.
+Still to build: a limit that follows the quickest round trip, and holds only while another bank of the process is slowed.
 
 ## The calm path
 
