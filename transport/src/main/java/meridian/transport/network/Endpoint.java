@@ -72,7 +72,7 @@ final class Endpoint {
 
     /// The thread for a connection with this peer, who has proved its name or is to be dialled.
     EventLoop threadFor(Peer peer, Lane lane) {
-        return directory.isUrgent(peer) ? threads.next(lane, peer instanceof Peer.Gateway) : threads.nextForWatcher();
+        return directory.isUrgent(peer) ? threads.next(lane, peer) : threads.nextForWatcher();
     }
 
     Traffic traffic(Lane lane) {

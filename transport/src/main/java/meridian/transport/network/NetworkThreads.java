@@ -2,6 +2,7 @@ package meridian.transport.network;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
 import meridian.transport.loop.SocketThread;
@@ -10,8 +11,14 @@ import org.jspecify.annotations.Nullable;
 /// The I/O threads of a process, which any number of networks may share. Receivers check signatures on them, so each
 /// lane has its own, and so have gateways, watchers and strangers: a vote waits for none of those.
 public final class NetworkThreads implements AutoCloseable {
+    /// So many banks' results are written by the thread that makes them, which saves a hand-off. One thread writes
+    /// about
+    /// 50,000 frames a second, and a bank takes at most about 500.
+    private static final int BANKS_WITHOUT_HAND_OFF = 32;
+
     private final SocketThread votes;
     private final SocketThread gateways;
+    private final IoThreads results;
     private final IoThreads data;
     private final IoThreads bulk;
     private final IoThreads queries;
@@ -25,10 +32,11 @@ public final class NetworkThreads implements AutoCloseable {
         this(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2));
     }
 
-    /// @param width the number of threads for questions, and for watchers. The data lane gets twice as many
+    /// @param width the number of threads for questions, and for watchers. Data and results each get twice as many
     public NetworkThreads(int width) {
         votes = new SocketThread("io-votes");
         gateways = new SocketThread("io-gateways");
+        results = new IoThreads("io-results", 2 * width);
         data = new IoThreads("io-data", 2 * width);
         bulk = new IoThreads("io-bulk", 1);
         queries = new IoThreads("io-queries", width);
@@ -40,6 +48,7 @@ public final class NetworkThreads implements AutoCloseable {
     private NetworkThreads(NetworkThreads shared, EventLoop urgent) {
         votes = shared.votes;
         gateways = shared.gateways;
+        results = shared.results;
         data = shared.data;
         bulk = shared.bulk;
         queries = shared.queries;
@@ -59,7 +68,7 @@ public final class NetworkThreads implements AutoCloseable {
         return votes;
     }
 
-    /// The thread of the gateways' votes lanes, which carry their results.
+    /// The thread of the first banks' votes lanes, which carry their results.
     public SocketThread gateways() {
         return gateways;
     }
@@ -68,10 +77,20 @@ public final class NetworkThreads implements AutoCloseable {
         return thread.equals(urgent) ? onUrgent : new SharedConnections();
     }
 
-    EventLoop next(Lane lane, boolean toGateway) {
+    /// Whether this gateway's results go out on one of several threads, and not on [#gateways].
+    public static boolean isHandedOff(Peer.Gateway gateway) {
+        return gateway.bank() >= BANKS_WITHOUT_HAND_OFF;
+    }
+
+    EventLoop next(Lane lane, Peer peer) {
+        if (lane != Lane.VOTES || !(peer instanceof Peer.Gateway gateway)) return next(lane);
+        return isHandedOff(gateway) ? results.next() : gateways.eventLoop();
+    }
+
+    EventLoop next(Lane lane) {
         if (urgent != null && (lane == Lane.VOTES || lane == Lane.DATA)) return urgent;
         return switch (lane) {
-            case VOTES -> (toGateway ? gateways : votes).eventLoop();
+            case VOTES -> votes.eventLoop();
             case DATA -> data.next();
             case BULK -> bulk.next();
             case QUERIES -> queries.next();
@@ -89,7 +108,7 @@ public final class NetworkThreads implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(lobby, data, bulk, queries, watchers).forEach(IoThreads::close);
+        List.of(lobby, results, data, bulk, queries, watchers).forEach(IoThreads::close);
         gateways.close();
         votes.close();
     }

@@ -46,7 +46,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     private TlsNetwork(Endpoint endpoint, @Nullable InetSocketAddress listen) {
         this.endpoint = endpoint;
         this.callers = new Callers(endpoint, this::node);
-        this.loopback = endpoint.threads().next(Lane.VOTES, false);
+        this.loopback = endpoint.threads().next(Lane.VOTES);
         this.acceptor = listen == null ? null : new Acceptor(endpoint, callers, listen);
     }
 

@@ -169,9 +169,9 @@ final class CallerStorm {
         Map<String, Long> longestMillis = new ConcurrentHashMap<>();
         while ((gateways.size() < 2 * banks || writers.size() < banks) && millisSince(startNanos) < PATIENCE_MILLIS) {
             long postedNanos = System.nanoTime();
-            threads.next(Lane.VOTES, false)
+            threads.next(Lane.VOTES)
                     .execute(() -> longestMillis.merge("ordering", millisSince(postedNanos), Math::max));
-            threads.next(Lane.VOTES, true)
+            threads.next(Lane.VOTES, new Peer.Gateway(0, 0))
                     .execute(() -> longestMillis.merge("results", millisSince(postedNanos), Math::max));
             Thread.sleep(2);
         }

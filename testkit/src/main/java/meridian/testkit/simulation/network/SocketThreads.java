@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Lane;
+import meridian.transport.network.NetworkThreads;
 
 /// Which loop reads and writes each connection of one node, as `NetworkThreads` has it on eight cores.
 final class SocketThreads {
@@ -17,7 +18,12 @@ final class SocketThreads {
         alike.putIfAbsent(peer, alike.size());
         int number = alike.get(peer);
         return switch (lane) {
-            case VOTES -> peer instanceof Peer.Gateway ? "results" : "ordering";
+            case VOTES ->
+                switch (peer) {
+                    case Peer.Node _ -> "ordering";
+                    case Peer.Gateway gateway ->
+                        NetworkThreads.isHandedOff(gateway) ? "io-results-" + number % (2 * WIDTH) : "results";
+                };
             case DATA -> "io-data-" + number % (2 * WIDTH);
             case BULK -> "io-bulk";
             case QUERIES -> "io-queries-" + number % WIDTH;
