@@ -38,6 +38,7 @@ public final class Obligations {
     private final Timeouts timeouts;
     private final Load load;
     private final Map<Integer, Claim> claims = new HashMap<>();
+    private long leaderRoundTripNanos;
     private long awaitedHeight;
     private long awaitedSinceNanos;
 
@@ -59,6 +60,10 @@ public final class Obligations {
         if (proposedHeight >= awaitedHeight && proposedNanos - awaitedSinceNanos < 0) awaitedSinceNanos = proposedNanos;
     }
 
+    public void measured(long roundTripToLeaderNanos) {
+        leaderRoundTripNanos = roundTripToLeaderNanos;
+    }
+
     public Doubt overdue(long nowNanos) {
         return nowNanos - awaitedSinceNanos > timeouts.blockNanos(nowNanos) ? Doubt.STALLED : Doubt.NONE;
     }
@@ -69,6 +74,7 @@ public final class Obligations {
     public Verdict claim(BatchPool pool, LogShares shares, Chain chain, long nowNanos) {
         boolean congested = load.isCongested(nowNanos);
         long timeoutNanos = timeouts.answerNanos(nowNanos);
+        long relayNanos = relayNanos(timeoutNanos);
         var relay = new ArrayList<Batch>();
         boolean withheld = false;
         for (int bank = 0; bank < chain.heads().byBank().size(); bank++) {
@@ -81,13 +87,19 @@ public final class Obligations {
                 claims.put(bank, claimOn(pool, bank, head, nowNanos));
             } else if (claim.relayed()) {
                 withheld |= chain.asOfNanos() - claim.sinceNanos() > (congested ? 2 * timeoutNanos : timeoutNanos / 2);
-            } else if (chain.asOfNanos() - claim.sinceNanos() > timeoutNanos / 3) {
+            } else if (chain.asOfNanos() - claim.sinceNanos() > relayNanos) {
                 pool.backlog(bank, head, BatchPool.RELAY_BATCHES, BatchPool.RELAY_BYTES)
                         .forEach(pooled -> relay.add(pooled.batch()));
                 claims.put(bank, new Claim(claim.batches(), nowNanos, true));
             }
         }
         return new Verdict(relay, withheld);
+    }
+
+    /// A distant leader's block names a batch up to a round trip after it came here. The leader can feign distance.
+    private long relayNanos(long timeoutNanos) {
+        long detourNanos = leaderRoundTripNanos + 2 * timing.nanos(Span.BLOCK_INTERVAL) + timing.nanos(Span.JITTER);
+        return Math.clamp(detourNanos, timeoutNanos / 3, 2 * timeoutNanos / 3);
     }
 
     private Claim claimOn(BatchPool pool, int bank, ChainHead head, long nowNanos) {

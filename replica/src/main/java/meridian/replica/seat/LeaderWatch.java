@@ -251,6 +251,7 @@ final class LeaderWatch {
                 : whole == null || whole.signature() == null ? turn.sinceNanos() : whole.proposedNanos();
         Heads heads = path.heads();
         var inFlight = new InFlight(heads.byBank().size(), tree.uncertified(newest.hash()));
+        turn.obligations().measured(node.health().roundTripNanos(seat.peer(turn.leader())));
         var verdict = turn.obligations()
                 .claim(node.batches(), node.shares(), new Obligations.Chain(heads, inFlight, asOfNanos), nowNanos);
         verdict.relay().forEach(batch -> seat.send(turn.leader(), new RelayedBatch(batch)));

@@ -70,6 +70,15 @@ class ObligationsTest {
         assertFalse(claim(16, 290).withheld());
     }
 
+    @Test
+    void aDistantLeaderIsHandedABatchOnlyAfterItsRoundTripWhichCannotBuyMuch() {
+        owed.measured(1000 * MILLI);
+        Batches.pool(pool, batches, 0);
+        claim(0, 0);
+        assertEquals(List.of(), claim(0, 40).relay());
+        assertEquals(batches, claim(0, 41).relay());
+    }
+
     private void handOver() {
         Batches.pool(pool, batches, 0);
         claim(0, 0);

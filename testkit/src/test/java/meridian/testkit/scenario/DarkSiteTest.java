@@ -42,10 +42,10 @@ class DarkSiteTest {
     @CsvSource({"aaabbbcccddee, a, 0", "aaabbbcccddee, b, 1", "eecccaaabbbdd, c, 1"})
     void itCostsOneViewChangeIfItLeadsAndOtherwiseNone(String siteBySeat, char dark, int viewChanges) {
         start(siteBySeat);
+        RogueGateway giant = consortium.turnRogue(consortium.bank(SITES));
         consortium.runFor(ofMillis(600));
         var small = consortium.banks().subList(0, SITES);
         var traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(small, 100);
-        RogueGateway giant = consortium.turnRogue(consortium.bank(SITES));
         keepSending(giant, consortium.chain().headOf(giant.bank()));
         consortium.runFor(ofMillis(300));
         long view = consortium.view();
@@ -58,6 +58,7 @@ class DarkSiteTest {
         Duration until = consortium.now().plusMillis(400);
         consortium.runFor(ofMillis(700));
 
+        assertTrue(consortium.chain().headOf(giant.bank()).sequence() > 100, "the load was not ordered");
         assertEquals(viewChanges, consortium.view() - view);
         for (SimBank bank : small) {
             Duration longest = traffic.waitAt(1, bank, Duration.ZERO, until);
