@@ -61,6 +61,9 @@ cores, from the end of the load until every `bench` had ended: 7 s after 20 s of
 accounts, and 34 s after 15 s of 20,000/s from 1,000 banks with their feeds and 100 million accounts. The second
 overloaded the machine, and includes an export of over 2 GB and closing 1,000 gateways.
 
+Joining made the check weaker: two requests that had changed places inside a stretch passed. Early answers are now joined
+only where the feeds show their places. Without feeds each request is confirmed again, which has not been timed.
+
 Replaying during the run would make the check's time and memory independent of the run's length. It was not built: the
 hosts would have to stream their answers to one, across the very network that a drill is cutting.
 

@@ -121,7 +121,7 @@ final class IdTable implements AutoCloseable {
     }
 
     synchronized void write(List<Addition> additions) throws RocksDBException {
-        if (damage != null) throw damage;
+        requireUsable();
         if (writeUnfinished) throw new IllegalStateException("an earlier write to the index failed");
         writeUnfinished = true;
         if (lastStored.isDone()) await(lastStored);
@@ -141,7 +141,7 @@ final class IdTable implements AutoCloseable {
 
     /// Writes a consistent copy into a new folder, by hard links where it can.
     void copyTo(Path folder) throws RocksDBException {
-        if (damage != null) throw damage;
+        requireUsable();
         flush();
         await(lastStored);
         stored.copyTo(folder);
@@ -160,6 +160,11 @@ final class IdTable implements AutoCloseable {
         lastStored.handle((_, _) -> true).join();
         lookahead.close();
         stored.close();
+    }
+
+    private void requireUsable() {
+        if (closing) throw new IllegalStateException("the index is closed");
+        if (damage != null) throw damage;
     }
 
     private void add(Addition addition, RecentIds run) throws RocksDBException {

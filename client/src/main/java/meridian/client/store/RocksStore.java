@@ -336,10 +336,16 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
                 FLUSH_MILLIS - Math.floorMod(System.nanoTime() / 1_000_000 + flushPhase, FLUSH_MILLIS), this::flush);
     }
 
-    private void replaceTable() throws RocksDBException, IOException {
+    /// A failure here is never reported as damage, since the gateway would clear again at once and for ever.
+    private void replaceTable() throws IOException {
         table.close();
+        if (!Files.exists(EarlyFile.in(folder))) throw new IOException(folder + " has lost more than its index");
         Folders.delete(folder.resolve(INDEX));
-        table = IdTable.open(resources, folder.resolve(INDEX), atStart.ledger(), atStart.bank());
+        try {
+            table = IdTable.open(resources, folder.resolve(INDEX), atStart.ledger(), atStart.bank());
+        } catch (RocksDBException e) {
+            throw new IOException("cannot make a new index in " + folder, e);
+        }
         synchronized (this) {
             if (--clearsToDo == 0) readable = table;
         }

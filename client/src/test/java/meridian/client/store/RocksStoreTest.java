@@ -20,6 +20,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import meridian.client.core.port.GatewayStore.Addition;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.port.GatewayStore.Entry;
@@ -67,6 +69,21 @@ class RocksStoreTest {
                     new Entry(Outcome.INSUFFICIENT_FUNDS, Kind.TRANSFER, height, 120_000, false), find(store, 7, 51));
             assertNull(find(store, 8, 50));
         }
+    }
+
+    @Test
+    void aLostFolderIsNoDamageThatARebuildMends() throws IOException {
+        try (var store = open(data)) {
+            Files.move(data, folder.resolve("taken"));
+            assertNotMendable(store.clear());
+            assertNotMendable(store.add(new Addition(marker(1, 10), transfer(7, 50), new byte[1], 0, true)));
+            Files.createDirectory(data);
+            assertNotMendable(store.clear());
+        }
+    }
+
+    private static void assertNotMendable(CompletableFuture<Void> attempt) {
+        assertFalse(assertThrows(CompletionException.class, attempt::join).getCause() instanceof DamagedIndexException);
     }
 
     @Test

@@ -87,6 +87,25 @@ class FailedBankTest {
         }
     }
 
+    @Test
+    void aBankWhoseFolderIsTakenAwayWhileItRunsGetsAWholeNewOne(@TempDir Path dir) throws Exception {
+        try (var ledger = new SmallLedger(dir)) {
+            String paid = transfer(randomUUID(), "B01-1", "B02-1", "1.00");
+            String height = pay(ledger, "B01", paid).field("height");
+            Gateway failing = ledger.gatewayOf("B01");
+
+            Files.move(dir.resolve(GATEWAY, "B01"), dir.resolve("taken"));
+            SmallLedger.await("B01 has stopped", () -> {
+                ledger.asBank("B01", "/v1/transfers?timeout_ms=100", transfer(randomUUID(), "B01-3", "B02-1", "0.01"));
+                return failing.status().state() == GatewayState.STOPPED;
+            });
+
+            ledger.awaitServing(GATEWAY);
+            assertEquals(height, pay(ledger, "B01", paid).field("height"));
+            assertTrue(Files.exists(dir.resolve(GATEWAY, "B01", "early")));
+        }
+    }
+
     private static Path damageEvidence(Path dir, String bank) throws IOException {
         Path evidence = Files.createDirectories(dir.resolve(GATEWAY, bank, "evidence"));
         return Files.writeString(evidence.resolve("0".repeat(64) + ".evidence"), "damaged");
