@@ -31,3 +31,13 @@ On a shared 32-core machine with three to four times as many busy threads as cor
 | After | 0.2 s | 2.4 s | 4.5 s | 6 s |
 | Before, still busier | 23 s | 322 of them in 120 s | | 47 s |
 | After, still busier | 0.2 s | 16 s | 26 s | 8 s |
+
+On a quiet 32-core AMD EPYC, with those locks. The node's threads are sized for eight cores, and it has no ledger behind them:
+
+| Banks | Another node waits, ms | All writers, s | All gateways, s | The longest wait for the thread of ordering; of results, ms |
+|---|---|---|---|---|
+| 1,000, three runs | 17, 119, 85 | 1.3, 1.1, 1.2 | 2.6, 2.4, 2.6 | 20, 10, 8; 32, 36, 23 |
+| 3,000 | 72 | 2.6 | 5.9 | 10; 26 |
+
+A handshake takes the lobby about 1 ms. The largest roster needs more than the 20,000 files that a process could open there, so
+only `DoorTest` has 4,096 banks.

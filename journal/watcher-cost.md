@@ -176,3 +176,8 @@ with the national shares, and 100 million accounts drawn evenly. These are cores
 The guess was wrong: blocks of this size already share their hashing out, and several share a root. Signatures were nearest to a
 core. They were spread by bytes, a core for each whole 512 KiB of a round, so any round under 1 MiB stayed on the thread that also decodes.
 They are now spread over all cores from 256 signatures on. That change was not timed by itself.
+
+`testkit/drills/watcher-load --skew 0` then ran four members, 1,000 banks and 100 million accounts on a quiet 32-core AMD EPYC.
+**That cluster did not carry the 200,000/s that were offered:** 94,000/s were certified, in 79 blocks a second, and the benchmark could not check the
+balances afterwards. A watcher on four cores used 2.1 and 10.3 GB: 0.97 on the shared helpers, 0.39 on execution, 0.18 on fetching and 0.14 on
+snapshots. It lagged 0.4 s at most, and proved a cheat in 0.9 s. A run with two watchers was stopped after 190 s, and its figures were lost.
