@@ -47,7 +47,7 @@ A resend with a new stamp was paid after the payee had heard `RJCT`, and so was 
 The payer's system may never resend, so the payee's question makes the payer's gateway cancel. Ids that come from a `TxId` can be guessed, so the question must show that the
 offer was made. A keyed hash in the offer and the ticket does that, with nothing stored.
 
-The seeds had demanded an outcome even of a bank that had turned rogue, and four of the first twenty failed on that. No true one exists while its id is unused. They now
+The seeds had demanded an outcome even of a bank that had turned rogue, and seven of the first 44 failed on that. No true one exists while its id is unused. They now
 demand a rogue's credits only, and that no final status comes before the id is used, which the first design breaks.
 
 ## Wrong guesses

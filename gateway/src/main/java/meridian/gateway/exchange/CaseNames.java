@@ -60,7 +60,7 @@ final class CaseNames {
     }
 
     private static int rank(Case each) {
-        return (each.isKnownToSystem() ? 0 : 2) + (each.fate == null ? 0 : 1);
+        return (each.isKnownToSystem() ? 0 : 2) + (each.fate == null && !each.isOverdue ? 0 : 1);
     }
 
     private static boolean fits(Case each, SystemVerdict verdict) {

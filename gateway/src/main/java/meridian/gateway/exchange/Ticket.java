@@ -19,7 +19,7 @@ import meridian.protocol.wire.Writer;
 /// @param deadlineMs the last ledger time at which this copy can be paid
 /// @param voucher see [Vouchers]
 public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference seal, Bytes voucher) implements Writable {
-    private static final int BYTES = 42 + Reference.MAX_BYTES + Vouchers.BYTES;
+    private static final int BYTES = 42 + Reference.MAX_BYTES + Vouchers.BYTES + Long.BYTES;
 
     /// Names one payment's terms. A transfer has the same one only if it pays just what was offered.
     public record Ref(long high, long low) implements Writable {
@@ -53,7 +53,11 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
     /// Reads what [#toString] wrote.
     public static Ticket parse(String text) {
         try {
-            return Reader.decode(Bytes.fromHex(text, BYTES).array(), Ticket::read);
+            return Reader.decode(Bytes.fromHex(text, BYTES).array(), in -> {
+                Ticket ticket = read(in);
+                MalformedException.require(in.i64() == ticket.checksum(), "a ticket ends in its checksum");
+                return ticket;
+            });
         } catch (MalformedException _) {
             throw new Invalid("invalid_ticket", "this is not the ticket of a message in the inbox");
         }
@@ -89,6 +93,11 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
 
     @Override
     public String toString() {
-        return HexFormat.of().formatHex(encoded());
+        return HexFormat.of().formatHex(encoded()) + HexFormat.of().toHexDigits(checksum());
+    }
+
+    /// With a wrong digit in its ref, a payment that was made would read as rejected.
+    private long checksum() {
+        return Sha256.of("offer-ticket/1", this).a();
     }
 }

@@ -144,12 +144,17 @@ public final class BankSystems {
 
     /// Sends a verdict, which accepts if its code is empty.
     public void judge(SimGateway gateway, Ticket ticket, String code) {
+        judge(gateway, ticket, code, ticket.ref().toString());
+    }
+
+    /// The same, with this `AcctSvcrRef` beside the UETR.
+    public void judge(SimGateway gateway, Ticket ticket, String code, String ref) {
         var offer = new Offer(ticket.payer(), ticket.id());
         if (code.isEmpty()) agreement.accepted(offer);
         String pacs002 = """
                 <FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>%s</TxSts>
                 <StsRsnInf><Rsn><Cd>%s</Cd></Rsn></StsRsnInf><AcctSvcrRef>%s</AcctSvcrRef></TxInfAndSts></FIToFIPmtStsRpt>
-                """.formatted(ticket.id(), code.isEmpty() ? "ACCP" : "RJCT", code, ticket.ref());
+                """.formatted(ticket.id(), code.isEmpty() ? "ACCP" : "RJCT", code, ref);
         var verdicts = SystemVerdict.allIn(Pacs008.readAndKeep(pacs002.getBytes(UTF_8), null, 1)
                 .others()
                 .getFirst()

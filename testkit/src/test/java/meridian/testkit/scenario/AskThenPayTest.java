@@ -148,7 +148,7 @@ class AskThenPayTest {
     }
 
     @Test
-    void aCopyWithANewStampIsNotPaidAfterThePayeeHasHeardARejection() {
+    void thePayeeHearsNoRejectionOfWhatACopyWithANewStampPays() {
         Ticket first = overdue();
         payee.wipe();
         payee.start();
@@ -213,6 +213,21 @@ class AskThenPayTest {
         }
 
         assertTrue(outcomeOf(real).isRejection());
+    }
+
+    @Test
+    void anOverdueOfferLeavesNoDoubtWhatAVerdictByUetrMeans() {
+        var _ = overdue();
+        SimGateway other = consortium.bank(2).gateway();
+        var twin = new Offer(2, offer.id());
+        String copy = systems.pacs008(twin, PAYEE, 5);
+        systems.send(other, twin, copy, LONG, _ -> {});
+        systems.judge(payee, next(payee, Delivery.Offered.class).ticket(), "", "the bank's own");
+
+        assertEquals(Verdict.PAID, sendAndWait(other, twin, copy));
+        payer.start();
+        consortium.awaitService();
+        assertTrue(sendAndWait(payer, offer, systems.pacs008(offer, PAYEE, 5)).isRejection());
     }
 
     private Verdict outcomeOf(Ticket ticket) {
