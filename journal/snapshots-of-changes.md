@@ -41,3 +41,13 @@ Both kills fell within 10 s of a whole snapshot's end, which is the old way's be
 With 100 million scattered accounts and uneven balances a whole snapshot takes 928 MB. An idle member loaded it from the cache in 4.3 s, once, on a busy machine.
 
 **Tests.** `ChangesTest`, `SpeculationTest`, `SnapshotScheduleTest`, and `BlackoutTest`, whose expected failure now passes.
+
+## Damage under a running node
+
+At first only a restart checked the files. Whole snapshots had been replaced within minutes, but a file now stays in use until changes have piled up on it.
+With one file torn at all four members, every backup failed and an empty standby with no opening balances was still at height 0 after 100 s.
+
+| Option | Why, or why not |
+|---|---|
+| Check each chunk as it is served | It hashes the whole state for every transfer, and a backup does not go through the node |
+| **Check eight more chunks with each file of changes** | Chosen. The cost is the same at any size. A round of 15 million accounts takes about 115 files, so a larger state may be written anew first |

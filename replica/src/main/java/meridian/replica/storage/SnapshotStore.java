@@ -29,8 +29,7 @@ import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
 
 /// The node's snapshots, whole and of changes, on the snapshot loop. Other threads may call only what says so. A file
-/// is
-/// written under a draft's name, and gets its own only when it is complete and synced.
+/// is written under a draft's name, and gets its own only when it is complete and synced.
 ///
 /// The changes run on past each whole snapshot, so the one before it can stand in for it with no more to replay.
 public final class SnapshotStore {
@@ -46,6 +45,9 @@ public final class SnapshotStore {
     private static final System.Logger LOG = System.getLogger(SnapshotStore.class.getName());
     /// An old snapshot stays while a peer is fetching it, so that a transfer can outlast the next snapshots.
     private static final long IN_USE_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /// About 2 MB.
+    private static final int CHUNKS_CHECKED_AT_ONCE = 8;
 
     /// The files that are being filled.
     public enum Draft {
@@ -76,6 +78,7 @@ public final class SnapshotStore {
     private final NavigableMap<Long, StoredState> offered = new TreeMap<>();
     private final Map<Peer.Node, Use> uses = new HashMap<>();
     private @Nullable Disk folder;
+    private int nextChecked;
     private volatile List<SnapshotOffer> offers = List.of();
     private volatile Pile pile = Pile.NONE;
     private volatile long oldestHeight;
@@ -198,6 +201,21 @@ public final class SnapshotStore {
         folder().sync();
         changes.put(file.height(), file);
         keepOnly(keep);
+        newest().ifPresent(this::checkNextChunksOf);
+    }
+
+    /// Changes pile up on a file for hours, during which its damage would spoil every backup and transfer.
+    private void checkNextChunksOf(StoredState state) {
+        int count = state.manifest().chunkCount();
+        if (nextChecked >= count) nextChecked = 0;
+        for (byte[] chunk : state.chunks(nextChecked, Math.min(CHUNKS_CHECKED_AT_ONCE, count - nextChecked))) {
+            if (!state.manifest().isChunk(nextChecked, chunk)) {
+                LOG.log(WARNING, "dropping a damaged file of the snapshot of height {0,number,#}", state.height());
+                discardCauseOf(state, nextChecked);
+                return;
+            }
+            nextChecked++;
+        }
     }
 
     /// Takes the newest whole snapshot, if there is one, out of the store, and leaves it in the folder under another

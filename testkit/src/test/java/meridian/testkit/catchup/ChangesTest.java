@@ -89,6 +89,23 @@ class ChangesTest {
     }
 
     @Test
+    void aRunningNodeFindsDamageUnderItsChangesAndStoresASoundStateAgain() {
+        Consortium consortium = busy(plan());
+        SimNode node = piledUp(consortium);
+        try (Disk.File file = folder(node).open(files(node, PREFIX).getLast())) {
+            file.truncate(file.size() / 8);
+        }
+
+        consortium.await("the damage to be found", store(node)::hasMetDamage);
+
+        long height = consortium.height();
+        consortium.await("new changes", () -> store(node).pile().height() > height);
+        node.kill();
+        assertTrue(loadedAfterStart(consortium, node) > height);
+        assertFalse(store(node).hasMetDamage());
+    }
+
+    @Test
     void aPowerLossAtAnyStepOfTheWritingLeavesNoDamage() {
         Consortium consortium = busy(plan());
         SimNode node = piledUp(consortium);
