@@ -3,6 +3,7 @@ package meridian.client.store;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -37,7 +38,17 @@ final class HashLog {
         return count;
     }
 
-    private static byte[] key(long idsBefore) {
+    /// The hash of the last of the first `ids`, if a record ends with it.
+    static OptionalLong lastOf(RocksIterator records, long ids) throws RocksDBException {
+        records.seekForPrev(key(ids - 1));
+        records.status();
+        if (!records.isValid()) return OptionalLong.empty();
+        LongBuffer logged = ByteBuffer.wrap(records.value()).asLongBuffer();
+        boolean endsThere = Arrays.equals(records.key(), key(ids - logged.limit()));
+        return endsThere ? OptionalLong.of(logged.get(logged.limit() - 1)) : OptionalLong.empty();
+    }
+
+    static byte[] key(long idsBefore) {
         var key = new byte[PREFIX_BYTES + Long.BYTES];
         Arrays.fill(key, (byte) 0xFF);
         return ByteBuffer.wrap(key).putLong(PREFIX_BYTES, idsBefore).array();

@@ -13,6 +13,7 @@ import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.port.GatewayStore.Entry;
 import meridian.client.core.port.GatewayStore.Marker;
 import meridian.client.core.port.IdHash;
+import meridian.client.store.SavedFilter.Loaded;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.wire.MalformedException;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /// One open index: an [IdFilter], then the [RecentIds], then the [StoredIds]. One thread finds and one writes. Others
-/// move runs of recent ids to RocksDB, and build filters.
+/// move runs of recent ids to RocksDB, and build and save filters.
 final class IdTable implements AutoCloseable {
     private static final int LEAST_RUN_IDS = 1 << 10;
     private static final int MOST_RUN_IDS = 1 << 18;
@@ -30,6 +31,8 @@ final class IdTable implements AutoCloseable {
     private final StoredIds stored;
     private final Lookahead lookahead;
     private final Executor storing;
+    private final FilterMemory memory;
+    private final SavedFilter saved;
     private final long salt;
     private final IdRecords forFinding;
     private final IdRecords forWriting;
@@ -59,10 +62,12 @@ final class IdTable implements AutoCloseable {
 
     private CompletableFuture<Void> lastButOneStored = lastStored;
 
-    private IdTable(StoredIds stored, RocksResources resources, IndexSummary summary) {
+    private IdTable(StoredIds stored, RocksResources resources, Path folder, IndexSummary summary) {
         this.stored = stored;
         lookahead = new Lookahead(stored, resources.lookingAhead());
         this.storing = resources.storing();
+        memory = resources.filterMemory();
+        saved = new SavedFilter(folder, stored, resources.idsWorthSaving());
         this.summary = summary;
         sealed = summary;
         salt = summary.salt();
@@ -70,7 +75,7 @@ final class IdTable implements AutoCloseable {
         forWriting = new IdRecords(salt);
         forStoring = new IdRecords(salt);
         recent.add(new RecentIds(summary.ids(), LEAST_RUN_IDS));
-        if (summary.ids() == 0) filter = new IdFilter(0);
+        if (summary.ids() == 0) filter = IdFilter.sizedFor(0, memory, null);
     }
 
     /// Opens the table in a folder, or makes an empty one for this ledger and bank.
@@ -80,7 +85,7 @@ final class IdTable implements AutoCloseable {
             IndexSummary summary = stored.summary();
             if (summary == null)
                 summary = new IndexSummary(ledger, bank, new SecureRandom().nextLong(), 0, Marker.START);
-            var table = new IdTable(stored, resources, summary);
+            var table = new IdTable(stored, resources, folder, summary);
             table.renewFilterIfDue();
             return table;
         } catch (RocksDBException | MalformedException e) {
@@ -91,6 +96,20 @@ final class IdTable implements AutoCloseable {
 
     IndexSummary summary() {
         return summary;
+    }
+
+    /// How often RocksDB has been asked for an id.
+    long lookups() {
+        return stored.lookups();
+    }
+
+    @Nullable
+    IdFilter filter() {
+        return filter;
+    }
+
+    synchronized boolean isBusyWithFilter() {
+        return building;
     }
 
     @Nullable
@@ -158,6 +177,8 @@ final class IdTable implements AutoCloseable {
             // The write that met this failure has reported it.
         }
         lastStored.handle((_, _) -> true).join();
+        IdFilter last = filter;
+        if (last != null) last.close();
         lookahead.close();
         stored.close();
     }
@@ -259,21 +280,51 @@ final class IdTable implements AutoCloseable {
     }
 
     private synchronized void renewFilterIfDue() {
+        if (building) return;
         IdFilter current = filter;
-        if (building || (current != null && !current.isOutgrown(summary.ids()))) return;
+        boolean needsNew = current == null || current.isOutgrown(summary.ids(), memory);
+        if (!needsNew && !saved.isDue(storedIds())) return;
         if (builder != null) Threads.join(builder);
         building = true;
         builder = Thread.ofPlatform().name("id-filter").daemon().start(() -> {
             try {
-                var next = new IdFilter(summary.ids());
-                long found = stored.fill(next, () -> !closing);
-                if (!closing) adopt(next, stored.fillSince(found, next));
+                if (needsNew) replaceFilter(current);
+                saveFilterIfDue();
+                synchronized (this) {
+                    building = false;
+                }
             } catch (RocksDBException | MalformedException e) {
                 damage = new DamagedIndexException(String.valueOf(e.getMessage()), e);
             } catch (DamagedIndexException e) {
                 damage = e;
             }
         });
+    }
+
+    private void replaceFilter(@Nullable IdFilter old) throws RocksDBException {
+        saved.outdate();
+        Loaded loaded = old == null ? saved.read(memory) : null;
+        IdFilter next = loaded == null ? IdFilter.sizedFor(summary.ids(), memory, old) : loaded.filter();
+        IdFilter unused = next;
+        try {
+            long found = stored.fill(next, loaded == null ? 0 : loaded.ids(), () -> !closing);
+            if (closing) return;
+            adopt(next, stored.fillSince(found, next));
+            unused = old;
+        } finally {
+            if (unused != null) unused.close();
+        }
+    }
+
+    private void saveFilterIfDue() {
+        IdFilter current = filter;
+        long ids = storedIds();
+        if (current != null && !closing && saved.isDue(ids)) saved.write(current, ids, () -> !closing);
+    }
+
+    /// RocksDB and the filter both have at least so many of the first ids.
+    private long storedIds() {
+        return recent.getFirst().idsBefore();
     }
 
     /// Completes a filter that has the first `found` ids, while writing waits.
@@ -283,6 +334,5 @@ final class IdTable implements AutoCloseable {
         if (stored.fillSince(found, next) < idsBefore) throw new DamagedIndexException("it has lost ids", null);
         runs.forEach(run -> next.addAll(run.hashesFrom(0)));
         filter = next;
-        building = false;
     }
 }

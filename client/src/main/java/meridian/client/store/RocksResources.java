@@ -45,6 +45,9 @@ public final class RocksResources implements AutoCloseable {
 
     private static final int LOOKAHEAD_QUEUE = 1 << 14;
 
+    /// Fewer are added to a filter within a second, so they need no [SavedFilter].
+    private static final long IDS_WORTH_SAVING = 1 << 24;
+
     static {
         loadLibrary();
     }
@@ -108,11 +111,28 @@ public final class RocksResources implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
 
+    private final FilterMemory filterMemory;
+    private final long idsWorthSaving;
+
     public RocksResources() {
+        this(FilterMemory.ofThisProcess(), IDS_WORTH_SAVING);
+    }
+
+    RocksResources(FilterMemory filterMemory, long idsWorthSaving) {
+        this.filterMemory = filterMemory;
+        this.idsWorthSaving = idsWorthSaving;
         lookingAhead.allowCoreThreadTimeOut(true);
         int cores = Runtime.getRuntime().availableProcessors();
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 2, 3, 8), Priority.LOW);
         Env.getDefault().incBackgroundThreadsIfNeeded(FLUSHING_THREADS, Priority.HIGH);
+    }
+
+    FilterMemory filterMemory() {
+        return filterMemory;
+    }
+
+    long idsWorthSaving() {
+        return idsWorthSaving;
     }
 
     Options options() {

@@ -2,7 +2,9 @@ package meridian.client.store;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.port.IdHash;
@@ -32,6 +34,7 @@ final class StoredIds implements AutoCloseable {
     private final ReadOptions scanOptions = new ReadOptions().setFillCache(false);
 
     private final AtomicLong writes = new AtomicLong();
+    private final LongAdder lookups = new LongAdder();
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), folder.toString());
@@ -66,12 +69,18 @@ final class StoredIds implements AutoCloseable {
         return writes.get();
     }
 
+    long lookups() {
+        return lookups.sum();
+    }
+
     /// Says whether the id is here, and if so leaves its record in `records`.
     boolean load(IdRecords records, long high, long low) throws RocksDBException {
+        lookups.increment();
         return database.get(readOptions, records.key(high, low), records.emptyRecord()) != RocksDB.NOT_FOUND;
     }
 
     byte @Nullable [] get(byte[] key) throws RocksDBException {
+        lookups.increment();
         return database.get(readOptions, key);
     }
 
@@ -92,16 +101,16 @@ final class StoredIds implements AutoCloseable {
         }
     }
 
-    /// Adds every id to a filter, unless it is no longer `wanted`, and returns their number.
+    /// Completes a filter that has the first `idsBefore`, unless it is no longer `wanted`, and returns how many it has.
     ///
     /// @throws DamagedIndexException if some are missing
-    long fill(IdFilter filter, BooleanSupplier wanted) throws RocksDBException {
+    long fill(IdFilter filter, long idsBefore, BooleanSupplier wanted) throws RocksDBException {
         try (RocksIterator records = database.newIterator(scanOptions)) {
             records.seek(IndexSummary.KEY);
             records.status();
             if (!records.isValid()) return 0;
             IndexSummary summary = Reader.decode(records.value(), IndexSummary::read);
-            long found = HashLog.replay(records, 0, wanted, filter);
+            long found = idsBefore + HashLog.replay(records, idsBefore, wanted, filter);
             // The log only saves time. The ids themselves say whether the index is whole.
             if (found != summary.ids()) {
                 found = scan(records, wanted, (high, low) -> filter.add(IdHash.of(summary.salt(), high, low)));
@@ -115,6 +124,20 @@ final class StoredIds implements AutoCloseable {
     long fillSince(long idsBefore, IdFilter filter) throws RocksDBException {
         try (RocksIterator records = database.newIterator(scanOptions)) {
             return idsBefore + HashLog.replay(records, idsBefore, () -> true, filter);
+        }
+    }
+
+    /// See [HashLog#lastOf].
+    OptionalLong lastHashOf(long ids) throws RocksDBException {
+        try (RocksIterator records = database.newIterator(scanOptions)) {
+            return HashLog.lastOf(records, ids);
+        }
+    }
+
+    /// Returns once no crash can undo the writes that have ended.
+    void awaitDurable() throws RocksDBException {
+        try (var waiting = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            database.flush(waiting);
         }
     }
 

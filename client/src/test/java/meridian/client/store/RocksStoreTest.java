@@ -150,7 +150,7 @@ class RocksStoreTest {
                         resources.options(), data.resolve("index").toString());
                 var records = database.newIterator()) {
             long salt = requireNonNull(StoredIds.summaryOf(database)).salt();
-            var filter = new IdFilter(5 * BATCH);
+            var filter = IdFilter.sizedFor(5 * BATCH, resources.filterMemory(), null);
 
             assertEquals(5 * BATCH, HashLog.replay(records, 0, () -> true, filter));
             assertEquals(

@@ -1,0 +1,120 @@
+package meridian.client.store;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/// The memory of a process's [IdFilter]s. A small filter is on the heap. Large ones lie outside it and share one
+/// allowance, so they grow with their banks' history whatever the heap's size.
+final class FilterMemory {
+    private static final int MOST_ON_HEAP = 1 << 25;
+
+    /// For RocksDB's cache, the network's buffers and the JVM itself.
+    private static final long OTHER_BYTES = 1L << 30;
+
+    private final int mostOnHeap;
+    private final LongSupplier allowance;
+
+    // Guarded by this.
+    private long taken;
+
+    /// Both are in words.
+    FilterMemory(int mostOnHeap, LongSupplier allowance) {
+        this.mostOnHeap = mostOnHeap;
+        this.allowance = allowance;
+    }
+
+    /// On the heap, 256 MB or an eighth for each filter. Outside it, a third of what the machine or container has left:
+    /// a filter and its successor exist together for a while, and RocksDB needs the page cache.
+    static FilterMemory ofThisProcess() {
+        long heap = Runtime.getRuntime().maxMemory();
+        return new FilterMemory(
+                Math.clamp(heap / 8 / Long.BYTES, IdFilter.LEAST_WORDS, MOST_ON_HEAP),
+                () -> (Machine.BYTES - heap - OTHER_BYTES) / 3 / Long.BYTES);
+    }
+
+    /// Asked only once a filter is large, since loading these classes slows a start.
+    private static final class Machine {
+        static final long BYTES =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /// How many of the wanted words there is room for, once `replaced` is closed.
+    synchronized long room(long wanted, @Nullable Words replaced) {
+        if (wanted <= mostOnHeap) return wanted;
+        long freed = replaced == null || replaced.arena == null ? 0 : replaced.count;
+        return Math.clamp(allowance.getAsLong() - taken + freed, mostOnHeap, wanted);
+    }
+
+    /// As many zeroed words as there is [#room] for.
+    @SuppressWarnings("MustBeClosedChecker") // The words close their arena.
+    Words take(long wanted, @Nullable Words replaced) {
+        long count;
+        synchronized (this) {
+            count = room(wanted, replaced);
+            if (count > mostOnHeap) taken += count;
+        }
+        if (count <= mostOnHeap) return new Words(new long[(int) count]);
+        try {
+            return new Words(Arena.ofShared(), count);
+        } catch (OutOfMemoryError e) {
+            giveBack(count);
+            throw e;
+        }
+    }
+
+    private synchronized void giveBack(long count) {
+        taken -= count;
+    }
+
+    /// Once words outside the heap are closed, using them throws [IllegalStateException].
+    final class Words implements AutoCloseable {
+        final long count;
+
+        /// An array is quick even without the optimising compiler, which a small machine leaves off.
+        private final long @Nullable [] onHeap;
+
+        private final @Nullable MemorySegment outside;
+        private final @Nullable Arena arena;
+
+        private Words(long[] words) {
+            count = words.length;
+            outside = null;
+            onHeap = words;
+            arena = null;
+        }
+
+        private Words(Arena arena, long count) {
+            this.count = count;
+            outside = arena.allocate(count * Long.BYTES, 64);
+            onHeap = null;
+            this.arena = arena;
+        }
+
+        MemorySegment segment() {
+            return outside != null ? outside : MemorySegment.ofArray(requireNonNull(onHeap));
+        }
+
+        long get(long at) {
+            return onHeap != null ? onHeap[(int) at] : segment().getAtIndex(JAVA_LONG, at);
+        }
+
+        void setBits(long at, long bits) {
+            if (onHeap != null) onHeap[(int) at] |= bits;
+            else segment().setAtIndex(JAVA_LONG, at, segment().getAtIndex(JAVA_LONG, at) | bits);
+        }
+
+        @Override
+        public void close() {
+            if (arena == null || !arena.scope().isAlive()) return;
+            arena.close();
+            giveBack(count);
+        }
+    }
+}
