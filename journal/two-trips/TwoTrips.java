@@ -82,7 +82,7 @@ public final class TwoTrips {
 
     private void run(boolean fails) {
         consortium.runFor(Duration.ofSeconds(3));
-        var traffic = consortium.startTraffic(400);
+        var traffic = consortium.startTraffic(100);
         consortium.runFor(Duration.ofSeconds(3));
         consortium.network().tap(this::sent);
         Duration from = consortium.now();
