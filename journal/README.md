@@ -5,6 +5,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 ## Ordering
 
+- [ordering-queue](ordering-queue.md): Proposals first, a lock on every third block, and why the accounts' root stays.
+- [dark-site](dark-site.md): A dark site costs one view change.
+- [two-trips](two-trips.md): A study of certifying a batch on arrival, with no leader.
 - [ordering-protocol](ordering-protocol.md): The voting protocol and its view change.
 - [model](model.md): What checking the voting rules in a model found.
 - [one-chain](one-chain.md): Why a leader must sign one chain in a view, and version 2 of the header.
@@ -83,6 +86,10 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 ## Speed and operation
 
+- [quiet-swaps](quiet-swaps.md): What made a dark site's swaps hurt.
+- [http-beside-the-sdk](http-beside-the-sdk.md): Why HTTP waits longer than the SDK, and what a call costs.
+- [callers-at-once](callers-at-once.md): Why a proved key gives its handshake back.
+- [all-banks-queues](all-banks-queues.md): One bound for all banks' queues.
 - [baseline](baseline.md): The build that later ones are measured against.
 - [cpu](cpu.md): Fewer packets, wake-ups and blocks.
 - [latency](latency.md): Where the milliseconds beyond the network went.
