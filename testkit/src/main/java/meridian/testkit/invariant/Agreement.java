@@ -44,15 +44,16 @@ public final class Agreement {
 
     /// One of the two systems has heard `ACSC` or `RJCT`.
     public void heard(String who, Offer offer, String status) {
-        if (!checker.isWithinFaultModel() || !isHonest.test(offer.payer())) return;
+        if (!checker.isWithinFaultModel()) return;
+        BANKS_AGREE.require(
+                checker.banks().placementOf(offer.payer(), offer.id()) != null,
+                () -> offer + " was " + status + " for the " + who + ", and can still be paid");
+        if (!isHonest.test(offer.payer())) return;
         String earlier = statuses.putIfAbsent(offer, status);
         BANKS_AGREE.require(
                 earlier == null || earlier.equals(status),
                 () -> offer + " was " + earlier + ", and then " + status + " for the " + who);
         requireTrue(offer, status);
-        BANKS_AGREE.require(
-                checker.banks().placementOf(offer.payer(), offer.id()) != null,
-                () -> offer + " was " + status + " for the " + who + ", and can still be paid");
     }
 
     /// For when nothing is under way any more.
