@@ -53,7 +53,8 @@ public final class FairSelector {
     /// @param assuredBytes how much each bank may add once the budget is spent
     public List<Batch> select(Heads heads, long budgetBytes, IntToLongFunction assuredBytes, Gate gate) {
         var candidates = new PriorityQueue<>(ORDER);
-        for (int bank = 0; bank < heads.byBank().size(); bank++) offer(candidates, bank, heads.of(bank), Taken.NOTHING);
+        pool.waitingBanks(heads.byBank().size()).stream()
+                .forEach(bank -> offer(candidates, bank, heads.of(bank), Taken.NOTHING));
         var selected = new ArrayList<Batch>();
         long bytes = 0;
         while (selected.size() < Limits.BLOCK_BATCHES && !candidates.isEmpty()) {

@@ -1,6 +1,7 @@
 package meridian.replica.liveness;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +78,9 @@ public final class Obligations {
         long relayNanos = relayNanos(timeoutNanos);
         var relay = new ArrayList<Batch>();
         boolean withheld = false;
-        for (int bank = 0; bank < chain.heads().byBank().size(); bank++) {
+        BitSet waiting = pool.waitingBanks(chain.heads().byBank().size());
+        claims.keySet().removeIf(bank -> !waiting.get(bank));
+        for (int bank = waiting.nextSetBit(0); bank >= 0; bank = waiting.nextSetBit(bank + 1)) {
             ChainHead head = chain.heads().of(bank);
             Pooled next = shares.isOwedAfter(bank, head.sequence()) ? pool.next(bank, head) : null;
             Claim claim = claims.get(bank);

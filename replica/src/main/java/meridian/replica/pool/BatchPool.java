@@ -1,6 +1,7 @@
 package meridian.replica.pool;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ public final class BatchPool {
     private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
     private final PoolIndex byHash = new PoolIndex();
 
+    /// Every bank that has a batch here, and some that lately had.
+    private final BitSet waiting = new BitSet();
+
+    private Heads ordered = new Heads(List.of());
+
     /// Whether checking another of this bank's batches would be wasted. Safe on any thread.
     public boolean isFull(int bank) {
         BankQueue queue = queues.get(bank);
@@ -47,6 +53,7 @@ public final class BatchPool {
 
     /// Admits a batch whose key is in force and whose signature is valid.
     public boolean add(Pooled pooled, Source source) {
+        waiting.set(pooled.batch().bank());
         boolean added = queue(pooled.batch().bank()).add(pooled, source);
         if (heapBytes() <= MAX_HEAP_BYTES) return added;
         makeRoom(pooled.arrivedNanos());
@@ -76,6 +83,14 @@ public final class BatchPool {
 
     public @Nullable Pooled get(Hash hash) {
         return byHash.get(hash);
+    }
+
+    /// Which of the first so many banks have a batch here.
+    public BitSet waitingBanks(int banks) {
+        for (int bank = waiting.nextSetBit(0); bank >= 0; bank = waiting.nextSetBit(bank + 1)) {
+            if (queue(bank).heapBytes() == 0) waiting.clear(bank);
+        }
+        return waiting.get(0, banks);
     }
 
     /// A batch of this bank that applies at this head.
@@ -109,7 +124,10 @@ public final class BatchPool {
 
     /// Drops the batches whose positions are taken.
     public void ordered(Heads heads) {
-        for (int bank = 0; bank < heads.byBank().size(); bank++) queue(bank).ordered(heads.of(bank));
+        for (int bank = 0; bank < heads.byBank().size(); bank++) {
+            if (!heads.of(bank).equals(ordered.of(bank))) queue(bank).ordered(heads.of(bank));
+        }
+        ordered = heads;
     }
 
     public void dropArrivedBefore(long nanos) {
