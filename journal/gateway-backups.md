@@ -84,4 +84,4 @@ Waiting for the helpers gained next to nothing. The likely cause is that on a fu
 
 **The target of 10% is missed** in every run, and the runs differ too much to put a figure on the gain. The gateway used 30 to 50 µs more CPU for each transfer, on a host that had none to spare, so a machine of its own should do better. That was not measured. An absence that was looked up ahead counts only if RocksDB has not been written to since; otherwise an id could be missed on its way there from the recent ones.
 
-For a year, no memory holds a filter: the largest bank's would be 200 GB. Each random id then costs a read in each large run. Fewer runs, as with levelled compaction, would make that one or two, at the price of more merging and so of larger backups. That is the next design to try. The filter took 25 s to build for 500 million ids at each start, while payments went on. It still is built when it is too full to help.
+For a year, no memory holds a filter: the largest bank's would be 200 GB. Each random id then costs a read in each large run. Fewer runs, as with levelled compaction, would make that one or two, at the price of more merging and so of larger backups. That is the next design to try. The filter took 25 s to build for 500 million ids at each start, while payments went on. It now [grows, and is saved](old-gateway.md).
