@@ -11,17 +11,29 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Voted;
+import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
+import meridian.testkit.adversary.Adversary;
+import meridian.testkit.adversary.Censor;
+import meridian.testkit.adversary.Hands;
+import meridian.testkit.adversary.Withholder;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,6 +76,112 @@ class DarkSiteTest {
             Duration longest = traffic.waitAt(1, bank, Duration.ZERO, until);
             assertTrue(longest.toMillis() < 300, () -> "a transfer waited " + longest);
         }
+    }
+
+    /// An opener leads for a moment even if the next opener is in its site.
+    @Test
+    @KnownBug("view changes ==> expected: <1> but was: <2>")
+    void itCostsOneViewChangeAtTheStartOfAViewToo() {
+        assertOneViewChangeInAViewAged(ofMillis(200));
+    }
+
+    @Test
+    void andOnceTheOpenerHasGivenWay() {
+        assertOneViewChangeInAViewAged(ofMillis(700));
+    }
+
+    private void assertOneViewChangeInAViewAged(Duration age) {
+        startUnderLoad();
+        long opened = consortium.view() + 1;
+        var doubts = consortium.network().spreadDoubt(_ -> true);
+        consortium.await("another view", () -> consortium.view() == opened);
+        doubts.end();
+        consortium.runFor(age);
+        assertEquals(opened, consortium.view());
+
+        darken(siteOf(consortium.leader().name()));
+        consortium.runFor(ofMillis(700));
+
+        ExpectedFailure.promise(() -> assertEquals(1, consortium.view() - opened, "view changes"));
+    }
+
+    @Test
+    void noWaitPassesASecondIfALaterLeaderWithholds() {
+        assertNoWaitPassesASecondUnder(new Withholder());
+    }
+
+    @Test
+    void norIfItCensorsABank() {
+        assertNoWaitPassesASecondUnder(new Censor(1));
+    }
+
+    @Test
+    @KnownBug("a transfer waited")
+    void norIfItLetsItsBlocksPileUp() {
+        assertNoWaitPassesASecondUnder(new Congester(Set.of("core-11", "core-12")));
+    }
+
+    /// The leader's site goes dark, and whoever leads once the backlog has drained begins to lie.
+    private void assertNoWaitPassesASecondUnder(Adversary liar) {
+        Traffic traffic = startUnderLoad();
+        long view = consortium.view();
+        darken(siteOf(consortium.leader().name()));
+        consortium.runFor(ofMillis(800));
+        assertEquals(view + 1, consortium.view());
+
+        consortium.leader().corrupt(liar);
+        Duration until = consortium.now().plusMillis(300);
+        consortium.runFor(ofMillis(1310));
+
+        Duration longest = Collections.max(consortium.banks().stream()
+                .map(bank -> traffic.waitAt(1, bank, Duration.ZERO, until))
+                .toList());
+        ExpectedFailure.promise(() -> assertTrue(longest.toMillis() <= 1000, "a transfer waited over a second"));
+    }
+
+    /// Casts no vote and keeps its blocks from a few members, too few to end the view. It states a tiny window, so the
+    /// rest soon take what is in flight for congestion.
+    private record Congester(Set<String> victims) implements Adversary {
+        @Override
+        public void outgoing(Peer to, Message message, Hands hands) {
+            if (message instanceof Heartbeat beat) hands.send(to, withTinyWindow(beat));
+            else if (!(message instanceof Voted) && !(to instanceof Peer.Node(var name) && victims.contains(name)))
+                hands.send(to, message);
+        }
+
+        private static Heartbeat withTinyWindow(Heartbeat beat) {
+            return new Heartbeat(
+                    beat.epoch(),
+                    beat.view(),
+                    beat.doubt(),
+                    beat.skips(),
+                    beat.unheard(),
+                    1,
+                    beat.certifiedHeight(),
+                    beat.sentNanos(),
+                    beat.echoNanos(),
+                    beat.wallMillis(),
+                    beat.syncNanos(),
+                    beat.reading());
+        }
+    }
+
+    private Traffic startUnderLoad() {
+        start("aaabbbcccddee");
+        RogueGateway giant = consortium.turnRogue(consortium.bank(SITES));
+        consortium.runFor(ofMillis(600));
+        var traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(consortium.banks(), 20);
+        keepSending(giant, consortium.chain().headOf(giant.bank()));
+        consortium.runFor(ofMillis(300));
+        return traffic;
+    }
+
+    private void darken(int site) {
+        consortium
+                .network()
+                .isolate(consortium.members().stream()
+                        .filter(member -> siteOf(member.name()) == site)
+                        .toList());
     }
 
     private void start(String siteBySeat) {
