@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
@@ -30,12 +31,17 @@ class HostileBanksTest {
     private static final int OPEN_HOLDS = 700;
     private static final int AT_ONCE = 1000;
 
-    private final Workbench bench = new Workbench(
-            1,
-            BANKS,
-            OpeningBalances.generated(BANKS, 400, 100_000),
-            Parameters.defaults().with(Parameter.NEW_ACCOUNTS, NEW_ACCOUNTS).with(Parameter.OPEN_HOLDS, OPEN_HOLDS),
-            Parallel.ONE_THREAD);
+    private Workbench bench = benchOf(Genesis.LATEST_RULES);
+
+    private static Workbench benchOf(int rulesVersion) {
+        return new Workbench(
+                rulesVersion,
+                1,
+                BANKS,
+                OpeningBalances.generated(BANKS, 400, 100_000),
+                Parameters.defaults().with(Parameter.NEW_ACCOUNTS, NEW_ACCOUNTS).with(Parameter.OPEN_HOLDS, OPEN_HOLDS),
+                Parallel.ONE_THREAD);
+    }
 
     /// Descending numbers split every leaf in the middle, and a cent that passes through each account with a hold gives
     /// it a held amount.
@@ -73,24 +79,43 @@ class HostileBanksTest {
     }
 
     @Test
-    void aBankFillsOnlyItsOwnShareOfHoldsAndANewBankAddsNothingToTheBound() {
-        for (int bank = 0; bank < BANKS; bank++) {
-            var account = new AccountId(bank, 1);
-            List<Outcome> outcomes = bench.run(
-                    bank,
-                    IntStream.range(0, OPEN_HOLDS)
-                            .mapToObj(_ -> hold(account, account))
-                            .toList());
-            assertEquals(OPEN_HOLDS / BANKS, Collections.frequency(outcomes, Outcome.APPLIED));
-        }
+    void aBankFillsOnlyItsOwnShareOfHoldsAndUnderTheSecondRulesANewBankAddsNothingToTheBound() {
+        bench = benchOf(2);
+        admitOnceAllHoldsAreTaken();
+        var account = new AccountId(BANKS, 1);
+
+        assertEquals(Outcome.QUOTA_EXCEEDED, bench.run(BANKS, hold(account, account)));
+        assertEquals(StateBound.of(bench.genesis()), bench.ledger().bound());
+    }
+
+    @Test
+    void aNewBankFillsOnlyItsOwnQuotaOfHoldsAndTheBoundGrowsByJustThat() {
+        admitOnceAllHoldsAreTaken();
+
+        assertEquals(OPEN_HOLDS / BANKS, holdsPlacedBy(BANKS));
+        assertEquals(0, holdsPlacedBy(0));
+        assertEquals(
+                StateBound.of(bench.genesis()).holds() + OPEN_HOLDS / BANKS,
+                bench.ledger().bound().holds());
+    }
+
+    private int holdsPlacedBy(int bank) {
+        var account = new AccountId(bank, 1);
+        List<Outcome> outcomes = bench.run(
+                bank,
+                IntStream.range(0, OPEN_HOLDS)
+                        .mapToObj(_ -> hold(account, account))
+                        .toList());
+        return Collections.frequency(outcomes, Outcome.APPLIED);
+    }
+
+    private void admitOnceAllHoldsAreTaken() {
+        for (int bank = 0; bank < BANKS; bank++) assertEquals(OPEN_HOLDS / BANKS, holdsPlacedBy(bank));
         bench.admitBank();
         bench.execute(List.of(bench.opening(BANKS)));
         var account = new AccountId(BANKS, 1);
         bench.run(BANKS, open(BANKS, 1));
-        bench.run(0, new Operation.Transfer(UUID.randomUUID(), new AccountId(0, 2), account, 1));
-
-        assertEquals(Outcome.QUOTA_EXCEEDED, bench.run(BANKS, hold(account, account)));
-        assertEquals(StateBound.of(bench.genesis()), bench.ledger().bound());
+        bench.run(0, new Operation.Transfer(UUID.randomUUID(), new AccountId(0, 2), account, OPEN_HOLDS));
     }
 
     private List<Operation> churn(int bank, long highest) {
