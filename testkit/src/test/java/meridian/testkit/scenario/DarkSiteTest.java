@@ -2,6 +2,7 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
+import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -144,26 +145,47 @@ class DarkSiteTest {
     private record Congester(Set<String> victims) implements Adversary {
         @Override
         public void outgoing(Peer to, Message message, Hands hands) {
-            if (message instanceof Heartbeat beat) hands.send(to, withTinyWindow(beat));
+            if (message instanceof Heartbeat beat) hands.send(to, restated(beat, 1, beat.echoNanos()));
             else if (!(message instanceof Voted) && !(to instanceof Peer.Node(var name) && victims.contains(name)))
                 hands.send(to, message);
         }
+    }
 
-        private static Heartbeat withTinyWindow(Heartbeat beat) {
-            return new Heartbeat(
-                    beat.epoch(),
-                    beat.view(),
-                    beat.doubt(),
-                    beat.skips(),
-                    beat.unheard(),
-                    1,
-                    beat.certifiedHeight(),
-                    beat.sentNanos(),
-                    beat.echoNanos(),
-                    beat.wallMillis(),
-                    beat.syncNanos(),
-                    beat.reading());
-        }
+    /// Its echoes make a member of another site take it for a neighbour, and so ask to be skipped.
+    @Test
+    @KnownBug("an honest member got no turn")
+    void theNextOpenerCannotHaveAMemberSkippedByFeigningNearness() {
+        start("aaabbbcccddee");
+        var victim = consortium.members().get(5);
+        long tripNanos = ofMillis(ROUND_TRIP_MILLIS[0][1]).toNanos();
+        consortium.members().get(1).corrupt(new Adversary() {
+            @Override
+            public void outgoing(Peer to, Message message, Hands hands) {
+                if (to.equals(victim.peer()) && message instanceof Heartbeat beat && beat.echoNanos() != 0)
+                    hands.send(to, restated(beat, beat.windowBytes(), beat.echoNanos() + tripNanos));
+                else hands.send(to, message);
+            }
+        });
+
+        boolean led = consortium.runUntil(ofSeconds(6), () -> victim.equals(consortium.leader()));
+
+        ExpectedFailure.promise(() -> assertTrue(led, "an honest member got no turn"));
+    }
+
+    private static Heartbeat restated(Heartbeat beat, int windowBytes, long echoNanos) {
+        return new Heartbeat(
+                beat.epoch(),
+                beat.view(),
+                beat.doubt(),
+                beat.skips(),
+                beat.unheard(),
+                windowBytes,
+                beat.certifiedHeight(),
+                beat.sentNanos(),
+                echoNanos,
+                beat.wallMillis(),
+                beat.syncNanos(),
+                beat.reading());
     }
 
     private Traffic startUnderLoad() {
