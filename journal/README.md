@@ -89,6 +89,9 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [quiet-swaps](quiet-swaps.md): What made a dark site's swaps hurt.
 - [http-beside-the-sdk](http-beside-the-sdk.md): Why HTTP waits longer than the SDK, and what a call costs.
 - [callers-at-once](callers-at-once.md): Why a proved key gives its handshake back.
+- [many-banks-on-a-member](many-banks-on-a-member.md): Counting costs, results on several threads, and loops over all banks.
+- [old-gateway](old-gateway.md): The filter of ids grows beyond the heap, and is saved.
+- [id-horizon](id-horizon.md): How a bank could forget old ids safely. It is not built.
 - [all-banks-queues](all-banks-queues.md): One bound for all banks' queues.
 - [baseline](baseline.md): The build that later ones are measured against.
 - [cpu](cpu.md): Fewer packets, wake-ups and blocks.

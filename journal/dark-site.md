@@ -11,7 +11,7 @@ With three neighbouring seats dark, three views failed and the longest wait was 
 |---|---|
 | An order of openers that crosses sites | The ledger must know the sites, and any member may lead before a given opener, so it is not enough |
 | Skip the openers that a quorum finds silent | Who may open a view bears on safety. It needs a new signed form, and the word comes no sooner than the doubt |
-| **The next opener's neighbours ask to be skipped** | Measured, with no new message, so it works beside 3.0.0. `turns.pml` already lets honest members want any seat skipped |
+| **The next opener's neighbours ask to be skipped** | Measured, with no new message, so it works beside 3.0.0. I took `turns.pml` to cover it, since that lets honest members want any seat skipped. It does not cover a lying opener that feigns a short round trip and so causes that wish: see `DarkSiteTest` |
 
 At first every committee did so, and thirteen cases with seven members failed. Most expect everybody to take turns, but in five the p99 was still 64 to 77 ms
 five seconds after leaders turned slow. So it holds only where the quorum is over 25 ms away. An opener still leads for 350 ms beside the next one,
