@@ -52,3 +52,20 @@ run with the changes. Without them they took three, over 2.4 and 3.2 s, and none
 
 We did not warm standbys by running the ordering code on them. With ten members staying and nine needed, a cold newcomer only delays the
 return to three trips. Whether that holds at 200,000/s needs separate machines.
+
+## On real JVMs the swap got worse
+
+With all of these changes, and those to ordering and to gateways' threads, the median fell and the tail rose. These are runs in turn of
+`sites reference --rate 60000 --seconds 25 --standbys 1 --fault kill --bench='--warmup 30'`, on one machine of 32 cores, of which the host
+withheld 0.9 to 2.8. No answer was wrong or missing.
+
+| ms | 3.0.0 | 29b7240c |
+|---|---|---|
+| Median | 67, 63, 67 | 51, 49, 55 |
+| The worst bank's p99 | 135, 134, 127 | **212, 155, 244** |
+| The highest p99 of a quarter second, at the kill | 140, 154, 155 | 117, 123, 142 |
+| The same at the swap | 199, 164, 183 | **344, 226, 344** |
+| The longest wait | 210, 174, 193 | 384, 261, 419 |
+| A member's cores | 1.96, 2.05, 1.99 | 1.96, 1.98, 2.00 |
+
+The two worst runs had a second view change, for withholding, which 3.0.0 never had. Which change is to blame is not known.
