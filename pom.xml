@@ -23,8 +23,42 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.os>linux</native.os>
     <native.arch>x86_64</native.arch>
-    <netty.version>4.2.17.Final</netty.version>
+    <!-- RocksDB has a jar of its own for this platform. Any other takes the one that holds all fifteen. -->
+    <rocksdb.classifier>linux64</rocksdb.classifier>
+    <netty.version>4.2.21.Final</netty.version>
+    <slf4j.version>2.0.20</slf4j.version>
   </properties>
+
+  <!-- Libraries that only others bring, which ask for older versions. -->
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <groupId>commons-codec</groupId>
+        <artifactId>commons-codec</artifactId>
+        <version>1.23.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.httpcomponents.client5</groupId>
+        <artifactId>httpclient5</artifactId>
+        <version>5.6.5</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.httpcomponents.core5</groupId>
+        <artifactId>httpcore5</artifactId>
+        <version>5.4.4</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.httpcomponents.core5</groupId>
+        <artifactId>httpcore5-h2</artifactId>
+        <version>5.4.4</version>
+      </dependency>
+      <dependency>
+        <groupId>org.slf4j</groupId>
+        <artifactId>slf4j-api</artifactId>
+        <version>${slf4j.version}</version>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
 
   <dependencies>
     <dependency>
@@ -81,6 +115,7 @@
       </activation>
       <properties>
         <native.os>osx</native.os>
+        <rocksdb.classifier/>
       </properties>
     </profile>
     <profile>
@@ -92,6 +127,7 @@
       </activation>
       <properties>
         <native.arch>aarch_64</native.arch>
+        <rocksdb.classifier/>
       </properties>
     </profile>
     <profile>

@@ -23,6 +23,7 @@
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>
+      <classifier>${rocksdb.classifier}</classifier>
     </dependency>
   </dependencies>
 </project>

@@ -10,7 +10,6 @@
 
   <properties>
     <aws.version>2.61.10</aws.version>
-    <slf4j.version>2.0.17</slf4j.version>
   </properties>
 
   <dependencies>
