@@ -23,7 +23,7 @@ public final class Agreement {
     private final Set<Offer> accepted = new HashSet<>();
     private final Map<Offer, String> statuses = new HashMap<>();
 
-    /// Nothing is promised of the offers of a bank that has turned rogue.
+    /// Of a rogue's offer it is only promised that it ends after its id is used, and is `ACSC` only if paid.
     public Agreement(Checker checker, IntPredicate isHonest) {
         this.isHonest = isHonest;
         this.checker = checker;
@@ -45,8 +45,12 @@ public final class Agreement {
     /// One of the two systems has heard `ACSC` or `RJCT`.
     public void heard(String who, Offer offer, String status) {
         if (!checker.isWithinFaultModel()) return;
+        Set<Outcome> outcomes = checker.banks().outcomesOf(offer.payer(), offer.id());
         BANKS_AGREE.require(
-                checker.banks().placementOf(offer.payer(), offer.id()) != null,
+                !status.equals("ACSC") || outcomes.contains(Outcome.APPLIED),
+                () -> offer + " was ACSC for the " + who + ", and is not paid");
+        BANKS_AGREE.require(
+                !outcomes.isEmpty(),
                 () -> offer + " was " + status + " for the " + who + ", and can still be paid");
         if (!isHonest.test(offer.payer())) return;
         String earlier = statuses.putIfAbsent(offer, status);

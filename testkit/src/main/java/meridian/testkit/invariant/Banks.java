@@ -1,5 +1,7 @@
 package meridian.testkit.invariant;
 
+import meridian.protocol.operation.Outcome;
+import java.util.EnumSet;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 import static meridian.testkit.invariant.Promise.ONLY_FINAL_IS_SEEN;
 import static meridian.testkit.invariant.Promise.READS_NEVER_GO_BACK;
@@ -33,6 +35,11 @@ public final class Banks {
     private final Map<Integer, Long> highestOfBank = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 
+    private record BanksId(int bank, UUID id) {}
+
+    /// What was executed while nothing was promised to its bank, so an id may have several outcomes.
+    private final Map<BanksId, Set<Outcome>> unpromised = new HashMap<>();
+
     /// Of any bank, since a payee must be able to read what its payer was told.
     private long highestEarly;
 
@@ -48,6 +55,14 @@ public final class Banks {
     /// Where an honest bank's id is on the ledger.
     public @Nullable Placement placementOf(int bank, UUID id) {
         return recordOf(bank).placementOf(id);
+    }
+
+    /// All that the ledger has made of an id, also if its bank is a rogue.
+    public Set<Outcome> outcomesOf(int bank, UUID id) {
+        var outcomes = new HashSet<>(unpromised.getOrDefault(new BanksId(bank, id), Set.of()));
+        Placement promised = placementOf(bank, id);
+        if (promised != null) outcomes.add(promised.outcome());
+        return outcomes;
     }
 
     /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
@@ -107,7 +122,13 @@ public final class Banks {
     }
 
     void executed(int bank, Placement placement) {
-        if (isPromised(bank)) recordOf(bank).executed(placement);
+        if (isPromised(bank)) {
+            recordOf(bank).executed(placement);
+            return;
+        }
+        unpromised
+                .computeIfAbsent(new BanksId(bank, placement.operation().id()), _ -> EnumSet.noneOf(Outcome.class))
+                .add(placement.outcome());
     }
 
     private void returned(int bank, long height) {
