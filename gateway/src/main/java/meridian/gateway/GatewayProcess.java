@@ -54,6 +54,7 @@ import meridian.server.objects.StoreSettings;
 import meridian.server.process.Resources;
 import meridian.server.process.SettingsFile;
 import meridian.transport.io.IoThreads;
+import meridian.transport.process.FolderLock;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.StartupException;
 
@@ -91,7 +92,8 @@ public final class GatewayProcess implements AutoCloseable {
     /// Returns once every bank is restored, and serves each as soon as it is. Calls that come before a bank's opening
     /// is certified wait for it.
     ///
-    /// @throws StartupException if the settings, keys or port cannot be used, or no bank's data folder can
+    /// @throws StartupException if the settings, keys or port cannot be used, or no bank's data folder can, or one
+    /// is of a newer release
     public static GatewayProcess start(GatewaySettings settings, Path data, ClientSettings tuning) {
         var process = new GatewayProcess();
         process.resources.closeIfFails(() -> process.open(settings, data, tuning));
@@ -106,6 +108,8 @@ public final class GatewayProcess implements AutoCloseable {
         if (Files.exists(settings.genesis().resolveSibling(RosterFile.RESTART_PENDING))) {
             throw new StartupException("restart_pending", "finish the restart ceremony first");
         }
+        // The fault is then this build's and not one folder's, so no other bank is opened either.
+        for (HostedBank bank : settings.banks()) FolderLock.requireNotNewer(data.resolve(bank.bank()));
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
         Map<Grant, Token> tokens = readTokens(settings);
         var saltKeys = new HashMap<HostedBank, SaltKeys>();

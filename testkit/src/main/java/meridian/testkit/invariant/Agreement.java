@@ -50,8 +50,7 @@ public final class Agreement {
                 !status.equals("ACSC") || outcomes.contains(Outcome.APPLIED),
                 () -> offer + " was ACSC for the " + who + ", and is not paid");
         BANKS_AGREE.require(
-                !outcomes.isEmpty(),
-                () -> offer + " was " + status + " for the " + who + ", and can still be paid");
+                !outcomes.isEmpty(), () -> offer + " was " + status + " for the " + who + ", and can still be paid");
         if (!isHonest.test(offer.payer())) return;
         String earlier = statuses.putIfAbsent(offer, status);
         BANKS_AGREE.require(

@@ -1,12 +1,11 @@
 package meridian.testkit.invariant;
 
-import meridian.protocol.operation.Outcome;
-import java.util.EnumSet;
 import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 import static meridian.testkit.invariant.Promise.ONLY_FINAL_IS_SEEN;
 import static meridian.testkit.invariant.Promise.READS_NEVER_GO_BACK;
 import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
 
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,6 +20,7 @@ import meridian.client.Feed;
 import meridian.client.Lookup;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;

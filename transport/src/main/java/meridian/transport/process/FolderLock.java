@@ -58,6 +58,17 @@ public final class FolderLock implements AutoCloseable {
         return null;
     }
 
+    /// For a process with many folders, before it touches any. Other troubles are left for [#acquire] to name.
+    ///
+    /// @throws StartupException if a newer release has written the folder
+    public static void requireNotNewer(Path folder) {
+        try {
+            requireKnownFormat(folder);
+        } catch (IOException _) {
+            // It is missing or unreadable.
+        }
+    }
+
     /// For those who read a folder without locking it.
     ///
     /// @throws StartupException if a restore into the folder is under way or was cut short
