@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @AutoService(Subcommand.class)
-@Command(name = "day", description = "Show the business day, vote to close it, or report on a closed one.")
+@Command(name = "day", description = "Show the business day, vote to close it, or report on it.")
 public final class DayCommand extends CommandGroup {
     @Command(name = "show", description = "Print the open day, the supply and ledger time, all proven.")
     void show(
@@ -101,7 +101,36 @@ public final class DayCommand extends CommandGroup {
             throws IOException, InterruptedException {
         Cluster cluster = dir.open();
         try (var http = new ClusterHttp(cluster)) {
-            new DayReports(cluster, http, day).printStatement(subject, format, date);
+            new DayReports(cluster, http, day).printStatement(subject, format, date == null ? "" : "&date=" + date);
+        }
+    }
+
+    @Command(name = "report", description = "Print the open day's balances, debits and credits so far, by account.")
+    void report(
+            @Mixin ClusterOption dir,
+            @Parameters(paramLabel = "BANK|ACCOUNT", description = "B01 for all its accounts that moved, or B01-7.")
+                    String subject,
+            @Option(
+                            names = "--format",
+                            paramLabel = "F",
+                            defaultValue = "csv",
+                            description = "csv (the default), camt.052, or camt.054, which has no balances.")
+                    String format,
+            @Option(names = "--height", paramLabel = "H", description = "Begin at this height, and not with the day.")
+                    @Nullable
+                    Long height,
+            @Option(
+                            names = "--restarts",
+                            paramLabel = "N",
+                            description =
+                                    "How many restart ceremonies the ledger had had when you read up to H (default: 0).")
+                    int restarts)
+            throws IOException, InterruptedException {
+        Cluster cluster = dir.open();
+        try (var http = new ClusterHttp(cluster)) {
+            new DayReports(cluster, http, null)
+                    .printStatement(
+                            subject, format, height == null ? "" : "&from_height=" + height + "&restarts=" + restarts);
         }
     }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.net.URLEncoder;
-import java.time.LocalDate;
+import java.net.http.HttpHeaders;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,24 +26,36 @@ import meridian.protocol.json.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/// Fetches the reports of a closed day from the banks' gateways.
-record DayReports(Cluster cluster, ClusterHttp http, long day) {
+/// Fetches the reports of a day from the banks' gateways.
+///
+/// @param day null for the open one
+record DayReports(
+        Cluster cluster, ClusterHttp http, @Nullable Long day) {
     /// `subject` is a bank, or one of its accounts.
-    void printStatement(String subject, String format, @Nullable LocalDate date) throws InterruptedException {
+    void printStatement(String subject, String format, String parameters) throws InterruptedException {
         String written = subject.split("-", -1)[0];
         String bank = cluster.ownBank(written);
         String account = bank + subject.substring(written.length());
-        String query = "?format=" + URLEncoder.encode(format, UTF_8) + (date == null ? "" : "&date=" + date)
+        String query = "?format=" + URLEncoder.encode(format, UTF_8) + parameters
                 + (bank.equals(account) ? "" : "&account=" + URLEncoder.encode(account, UTF_8));
         var hasBegun = new AtomicBoolean();
         await(
                 bank,
                 hasBegun,
-                start(() -> report(bank, "statement" + query).into(body -> {
-                    hasBegun.set(true);
-                    Download.print(body, "the statement");
-                    return true;
-                })));
+                start(() -> report(bank, day == null ? "/v1/report" + query : "/v1/days/" + day + "/statement" + query)
+                        .into((body, headers) -> {
+                            hasBegun.set(true);
+                            Download.print(body, "the statement");
+                            if (day == null) noteWhereToGoOn(headers);
+                            return true;
+                        })));
+    }
+
+    private static void noteWhereToGoOn(HttpHeaders headers) {
+        long restarts = headers.firstValueAsLong("meridian-restarts").orElse(0);
+        headers.firstValueAsLong("meridian-last-height")
+                .ifPresent(last -> Terminal.note("The next report begins with --height " + (last + 1)
+                        + (restarts > 0 ? " --restarts " + restarts : "")));
     }
 
     /// Each bank proves only its own position, so the sum is checked when all that traded with each other were asked.
@@ -112,17 +124,18 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
     /// @param mayLack whether a bank that joined after the day is left out
     private Optional<JsonNode> positionsOf(String bank, boolean mayLack) throws InterruptedException {
         try {
-            return Optional.of(report(bank, "positions").into(body -> Json.parse(body.readAllBytes())));
+            return Optional.of(
+                    report(bank, "/v1/days/" + day + "/positions").into((body, _) -> Json.parse(body.readAllBytes())));
         } catch (ClusterHttp.Absent e) {
             if (mayLack && e.error().equals("unknown_day")) return Optional.empty();
             throw e;
         }
     }
 
-    private LongRead report(String bank, String name) {
+    private LongRead report(String bank, String path) {
         List<Entry> gateways = cluster.gatewaysOf(bank);
         if (gateways.isEmpty()) throw new CommandFailure("unknown bank " + bank);
-        return new LongRead(http, gateways, "/v1/days/" + day + "/" + name);
+        return new LongRead(http, gateways, path);
     }
 
     private static <T> FutureTask<T> start(Callable<T> request) {
@@ -136,7 +149,9 @@ record DayReports(Cluster cluster, ClusterHttp http, long day) {
             try {
                 return answer.get(5, TimeUnit.SECONDS);
             } catch (TimeoutException _) {
-                if (!hasBegun.get()) Terminal.note("Waiting for the gateway of " + bank + " to read day " + day);
+                if (!hasBegun.get())
+                    Terminal.note("Waiting for the gateway of " + bank + " to read "
+                            + (day == null ? "the open day" : "day " + day));
             } catch (ExecutionException e) {
                 throw new CommandFailure(Causes.describe(e.getCause() == null ? e : e.getCause()), e);
             }

@@ -44,7 +44,8 @@ public final class FeedCommand implements Subcommand {
             "balance",
             "expires_ms",
             "reference",
-            "day");
+            "day",
+            "time_ms");
 
     private static final long PAUSE_MILLIS = 100;
     private static final long LONGEST_PAUSE_MILLIS = 1000;

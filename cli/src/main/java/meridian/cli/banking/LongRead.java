@@ -2,6 +2,8 @@ package meridian.cli.banking;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -15,7 +17,7 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
     private static final Duration LONGEST = Duration.ofHours(12);
 
     interface Consumer<T> {
-        T take(InputStream body) throws IOException;
+        T take(InputStream body, HttpHeaders headers) throws IOException;
     }
 
     /// The body is passed on once at most, so a failure within it is final.
@@ -24,20 +26,19 @@ record LongRead(ClusterHttp http, List<Entry> gateways, String path) {
             Entry gateway = gateways.get(i);
             boolean isLast = i == gateways.size() - 1;
             var vigil = new Vigil(http, "/health/" + gateway.bank());
-            InputStream body;
+            HttpResponse<InputStream> response;
             try {
-                body = vigil.whileAlive(
+                response = vigil.whileAlive(
                         gateway,
                         gateways.subList(i + 1, gateways.size()),
-                        () -> http.open(gateway, ClusterHttp.request(gateway, path, LONGEST))
-                                .body());
+                        () -> http.open(gateway, ClusterHttp.request(gateway, path, LONGEST)));
             } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | ClusterHttp.Denied | Vigil.Silent e) {
                 if (isLast) throw e;
                 continue;
             }
             return vigil.whileAlive(gateway, List.of(), () -> {
-                try (body) {
-                    return consumer.take(body);
+                try (InputStream body = response.body()) {
+                    return consumer.take(body, response.headers());
                 }
             });
         }

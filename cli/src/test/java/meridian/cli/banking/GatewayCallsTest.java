@@ -166,7 +166,7 @@ class GatewayCallsTest {
         assertEquals(
                 "the report",
                 assertTimeoutPreemptively(
-                        Duration.ofMinutes(1), () -> read.into(body -> new String(body.readAllBytes(), UTF_8))));
+                        Duration.ofMinutes(1), () -> read.into((body, _) -> new String(body.readAllBytes(), UTF_8))));
     }
 
     @Test
@@ -194,7 +194,7 @@ class GatewayCallsTest {
     void aBankOfTheFolderIsNamedInAnyLetterCase() throws Exception {
         answers.addAll(List.of("200 {}", "200 account"));
         new BankGateway(cluster, http, "b02").get("/v1/ledger");
-        new DayReports(cluster, http, 1).printStatement("b02-7", "csv", null);
+        new DayReports(cluster, http, 1L).printStatement("b02-7", "csv", "");
 
         assertEquals(
                 List.of("/gateway-2/v1/ledger", "/gateway-2/v1/days/1/statement?format=csv&account=B02-7"),

@@ -1,13 +1,14 @@
 package meridian.client.day;
 
-import static java.util.Objects.requireNonNull;
 import static meridian.client.day.ProvenFeed.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
+import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.AccountId;
@@ -16,13 +17,16 @@ import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
 
-/// Reads one bank's closed days, from the [DayBook] if it has them and otherwise from the feed. Every method throws
-/// [AbsentException] for a day that is not closed, and [meridian.client.UnavailableException] if any one page of the
-/// feed cannot be proven within `patience`.
+/// Reads one bank's days, from the [DayBook] if it has them and otherwise from the feed. A method that takes a day
+/// throws [AbsentException] unless that is closed. Each throws [meridian.client.UnavailableException] if any one page
+/// of the feed cannot be proven within `patience`.
 ///
 /// @param folder for temporary files, and for where the days ended
 /// @param minHeight the answer holds at this height or a later one
 public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minHeight, Duration patience) {
+    /// Read from the index under one hold of its lock.
+    private static final int ENTRIES_AT_ONCE = 8192;
+
     /// A day that is proven to be closed.
     private record Closed(long day, LedgerFacts now, int lineage) {}
 
@@ -38,12 +42,49 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
 
     /// The same for only one of the bank's accounts, which is listed even if nothing moved.
     public Statement statement(long day, @Nullable AccountId only) throws IOException {
-        if (only != null && only.bank() != gateway.bank()) {
-            throw new IllegalArgumentException("the account belongs to another bank");
-        }
+        requireOwn(only);
         Closed closed = requireClosed(day);
-        Statement indexed = only == null ? null : fromIndex(closed, only);
-        return indexed != null ? indexed : fromFeed(closed, only);
+        book.awaitEndOf(day, patience);
+        Totals kept = book.use(closed.lineage, index -> index.hasEntriesOf(day) ? index.closed(day) : null);
+        return sorted(
+                closed.now,
+                closed.lineage,
+                only,
+                sink -> kept == null ? null : indexed(boundsOf(kept, closed), closed.lineage, only, sink),
+                sink -> boundsOf(read(closed, sink), closed));
+    }
+
+    /// The open day up to now, for one account or with null for all that moved. The caller closes it.
+    public Statement today(@Nullable AccountId only) throws IOException {
+        requireOwn(only);
+        book.start();
+        LedgerFacts now = await(gateway.facts(minHeight, patience));
+        int lineage = feed().lineage();
+        book.prepare(lineage);
+        book.awaitHeight(now.day(), now.height(), patience);
+        Long first = book.use(lineage, index -> index.startOfKept(now.day(), now.height()));
+        return sorted(
+                now,
+                lineage,
+                only,
+                sink -> first == null || first == 0 ? null : indexed(upTo(now, first), lineage, only, sink),
+                sink -> read(upTo(now, new DayBounds(feed(), folder).startOf(now.day(), now)), sink));
+    }
+
+    /// The same from a height on, across any close of a day. Go on from one above the last report's last height.
+    ///
+    /// @param restarts that report's [Statement#restarts]
+    /// @throws meridian.client.RestartedException if a restart ceremony has since replaced lower heights
+    public Statement since(long fromHeight, int restarts, @Nullable AccountId only) throws IOException {
+        requireOwn(only);
+        if (fromHeight < 1) throw new IllegalArgumentException("heights count from 1");
+        Feed first = await(gateway.feed(fromHeight, 0, restarts, minHeight, patience));
+        LedgerFacts now = await(gateway.withOwnFloor().facts(Math.max(1, first.asOf()), patience));
+        return sorted(now, first.restarts(), only, sink -> {
+            first.entries().forEach(sink);
+            var _ = read(upTo(now, first.throughHeight() + 1), sink);
+            return upTo(now, fromHeight);
+        });
     }
 
     public NetPositions netPositions(long day) throws IOException {
@@ -73,55 +114,79 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
         return new Closed(day, now, lineage);
     }
 
-    private @Nullable Statement fromIndex(Closed closed, AccountId account) throws IOException {
-        book.awaitEndOf(closed.day, patience);
-        return sorted(
-                closed,
-                account,
-                sorter -> book.use(closed.lineage, index -> {
-                    if (!index.hasEntriesOf(closed.day)) return null;
-                    var _ = index.find(account, closed.day, closed.day, entry -> {
-                        sorter.add(entry);
-                        return false;
-                    });
-                    return index.closed(closed.day);
-                }));
+    private void requireOwn(@Nullable AccountId only) {
+        if (only != null && only.bank() != gateway.bank())
+            throw new IllegalArgumentException("the account belongs to another bank");
     }
 
-    private Statement fromFeed(Closed closed, @Nullable AccountId only) throws IOException {
-        return requireNonNull(sorted(
-                closed,
-                only,
-                sorter -> read(closed, entry -> {
-                    if (only == null || entry.account().equals(only)) sorter.add(entry);
-                })));
+    private static Day boundsOf(Totals totals, Closed closed) {
+        return totals.positions(closed.now.height()).day();
+    }
+
+    private static Day upTo(LedgerFacts now, long firstHeight) {
+        return new Day(now.day(), firstHeight, now.height(), now.height());
     }
 
     @FunctionalInterface
     private interface Source {
-        /// Null if it does not have the day.
+        /// Gives each account's entries in the ledger's order. Null if it does not have them all.
         @Nullable
-        Totals fill(EntrySorter sorter) throws IOException;
+        Day fill(Consumer<FeedEntry> sink) throws IOException;
     }
 
-    private @Nullable Statement sorted(Closed closed, @Nullable AccountId only, Source source) throws IOException {
-        var sorter = new EntrySorter(folder, EntrySorter.RUN_ENTRIES);
-        try {
-            Totals totals = source.fill(sorter);
-            if (totals == null) {
+    /// From the first source that has it all.
+    private Statement sorted(LedgerFacts now, int lineage, @Nullable AccountId only, Source... sources)
+            throws IOException {
+        for (Source source : sources) {
+            var sorter = new EntrySorter(folder, EntrySorter.RUN_ENTRIES);
+            try {
+                Day day = source.fill(entry -> {
+                    if (entry.event().movesMoney()
+                            && (only == null || entry.account().equals(only))) sorter.add(entry);
+                });
+                if (day != null) return statementOf(sorter, day, now, lineage, only);
+            } catch (IOException | RuntimeException e) {
                 sorter.close();
-                return null;
+                throw e;
             }
-            sorter.finish();
-            Day day = totals.positions(closed.now.height()).day();
-            String name = closed.day + "/" + gateway.bank();
-            if (only == null) return new Statement(day, name, sorter, sorter::accept);
-            Statement.Content content = sorter.isEmpty() ? unmoved(only, day, closed.lineage) : sorter::accept;
-            return new Statement(day, name + "/" + only.number(), sorter, content);
-        } catch (IOException | RuntimeException e) {
             sorter.close();
-            throw e;
         }
+        throw new IllegalStateException("the feed is the last source, and has every day");
+    }
+
+    private Statement statementOf(EntrySorter sorter, Day day, LedgerFacts now, int lineage, @Nullable AccountId only) {
+        sorter.finish();
+        boolean isClosed = day.number() < now.day();
+        String name = (isClosed ? Long.toString(day.number()) : day.firstHeight() + "-" + day.lastHeight()) + "/"
+                + gateway.bank() + (only == null ? "" : "/" + only.number());
+        Statement.Content content =
+                only != null && sorter.isEmpty() ? unmoved(only, day, isClosed, lineage) : sorter::accept;
+        return new Statement(day, name, Instant.ofEpochMilli(now.timeMillis()), lineage, sorter, content);
+    }
+
+    private @Nullable Day indexed(Day day, int lineage, @Nullable AccountId only, Consumer<FeedEntry> sink) {
+        for (FeedEntry last = null; ; ) {
+            FeedEntry after = last;
+            List<FeedEntry> entries = book.use(
+                    lineage,
+                    index -> index.startOfKept(day.number(), day.lastHeight()) == 0
+                            ? null
+                            : index.next(day.number(), gateway.bank(), only, after, ENTRIES_AT_ONCE));
+            if (entries == null) return null;
+            for (FeedEntry entry : entries) {
+                if (entry.height() <= day.lastHeight()) sink.accept(entry);
+            }
+            if (entries.size() < ENTRIES_AT_ONCE) return day;
+            last = entries.getLast();
+        }
+    }
+
+    private Day read(Day stretch, Consumer<FeedEntry> sink) {
+        var _ = feed().find(stretch.firstHeight(), stretch.lastHeight(), entry -> {
+            sink.accept(entry);
+            return false;
+        });
+        return stretch;
     }
 
     /// Passes on the day's debits and credits from the feed, in the ledger's order. The book gets their totals.
@@ -144,13 +209,13 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
     }
 
     /// An account with no entry in a day had the balance that its next entry starts from, or else the one it has now.
-    private Statement.Content unmoved(AccountId account, Day day, int lineage) {
+    private Statement.Content unmoved(AccountId account, Day day, boolean isClosed, int lineage) {
         BalanceProof now = await(gateway.withOwnFloor().balance(account, day.asOf(), patience));
         AccountState state = now.state()
                 .orElseThrow(() -> new AbsentException("unknown_account", "there is no such account", now.height()));
         Later later = book.use(
                 lineage,
-                index -> index.hasEntriesOf(day.number())
+                index -> isClosed && index.hasEntriesOf(day.number())
                         ? new Later(
                                 index.find(account, day.number() + 1, Long.MAX_VALUE, _ -> true), index.nextHeight())
                         : null);

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
@@ -110,9 +111,18 @@ public final class DayBook implements AutoCloseable {
     /// Waits while the index is still on a day that the ledger has closed, since it has read a part of it already.
     ///
     /// @throws UnavailableException if it gets no further for as long as `patience`
-    synchronized void awaitEndOf(long day, Duration patience) {
+    void awaitEndOf(long day, Duration patience) {
+        awaitWhile(index -> index.openDay() == day, patience);
+    }
+
+    /// The same up to a height of the open day.
+    void awaitHeight(long day, long height, Duration patience) {
+        awaitWhile(index -> index.openDay() >= Math.max(1, day - 1) && index.nextHeight() <= height, patience);
+    }
+
+    private synchronized void awaitWhile(Predicate<DayIndex> isBehind, Duration patience) {
         long deadlineNanos = 0;
-        for (long height = 0; index != null && index.openDay() == day; ) {
+        for (long height = 0; index != null && isBehind.test(index); ) {
             if (index.nextHeight() != height) deadlineNanos = System.nanoTime() + patience.toNanos();
             height = index.nextHeight();
             if (!isWanted) notifyAll();

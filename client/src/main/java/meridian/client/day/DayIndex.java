@@ -3,6 +3,8 @@ package meridian.client.day;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
 import meridian.client.Feed;
@@ -123,6 +125,33 @@ final class DayIndex implements AutoCloseable {
         return day < openDay() && tables.days().containsKey(day);
     }
 
+    /// The first height of a day, closed or not, whose entries it has up to a height. Otherwise 0.
+    long startOfKept(long day, long throughHeight) throws RocksDBException {
+        if (throughHeight >= nextHeight() || !tables.days().containsKey(day)) return 0;
+        Totals totals = day == openDay() ? open : closed(day);
+        return totals == null ? 0 : totals.firstHeight();
+    }
+
+    /// The next entries of a day that it has, by account, and each account's in the ledger's order.
+    ///
+    /// @param after the last one of the call before
+    List<FeedEntry> next(long day, int bank, @Nullable AccountId only, @Nullable FeedEntry after, int most)
+            throws RocksDBException {
+        var entries = new ArrayList<FeedEntry>();
+        try (RocksIterator rows = tables.db().newIterator(tables.of(day))) {
+            if (after == null) rows.seek(keyOf(only == null ? 0 : only.number()));
+            else rows.seek(new Writer().raw(keyOf(after)).u8(0).toBytes());
+            for (; rows.isValid() && entries.size() < most; rows.next()) {
+                var key = new Reader(rows.key());
+                var account = new AccountId(bank, key.u64());
+                if (only != null && !account.equals(only)) break;
+                entries.add(entry(account, key, new Reader(rows.value())));
+            }
+            rows.status();
+        }
+        return entries;
+    }
+
     /// Shows `wanted` an account's entries in some days, in the ledger's order, until it says yes.
     @Nullable
     FeedEntry find(AccountId account, long firstDay, long lastDay, Predicate<FeedEntry> wanted)
@@ -161,10 +190,12 @@ final class DayIndex implements AutoCloseable {
     }
 
     private static byte[] valueOf(FeedEntry entry) {
-        var value = new Writer(42 + Reference.MAX_BYTES).u8(entry.event().ordinal());
+        var value = new Writer(50 + Reference.MAX_BYTES).u8(entry.event().ordinal());
         value.i64(entry.id().getMostSignificantBits()).i64(entry.id().getLeastSignificantBits());
         value.i64(entry.counterparty().key()).u64(entry.amount()).u64(entry.balance());
-        return value.put(entry.reference()).toBytes();
+        value.put(entry.reference());
+        if (entry.timeMs() != FeedEntry.NO_TIME) value.u64(entry.timeMs());
+        return value.toBytes();
     }
 
     private static FeedEntry entry(AccountId account, Reader key, Reader value) {
@@ -179,6 +210,7 @@ final class DayIndex implements AutoCloseable {
                 value.u64(),
                 value.u64(),
                 Operation.NO_DEADLINE,
-                Reference.read(value));
+                Reference.read(value),
+                value.remaining() > 0 ? value.u64() : FeedEntry.NO_TIME);
     }
 }

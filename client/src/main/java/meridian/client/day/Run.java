@@ -48,7 +48,7 @@ record Run(long start, long end, long checksum) {
         out.put((byte) EVENTS.indexOf(entry.event())).put((byte) (entry.payee() ? 1 : 0));
         out.putLong(entry.id().getMostSignificantBits()).putLong(entry.id().getLeastSignificantBits());
         out.putLong(entry.counterparty().key()).putLong(entry.amount()).putLong(entry.balance());
-        out.put((byte) reference.length).put(reference);
+        out.put((byte) reference.length).put(reference).putLong(entry.timeMs());
     }
 
     private static void drain(ByteBuffer out, FileChannel file, CRC32C crc) throws IOException {
@@ -127,7 +127,8 @@ record Run(long start, long end, long checksum) {
                     in.getLong(),
                     in.getLong(),
                     Operation.NO_DEADLINE,
-                    readReference());
+                    readReference(),
+                    in.getLong());
         }
 
         private Reference readReference() {

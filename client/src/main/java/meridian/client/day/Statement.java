@@ -2,6 +2,7 @@ package meridian.client.day;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.FeedEntry;
 
@@ -24,12 +25,16 @@ public final class Statement implements Closeable {
 
     private final Day day;
     private final String name;
+    private final Instant readAt;
+    private final int restarts;
     private final EntrySorter entries;
     private final Content content;
 
-    Statement(Day day, String name, EntrySorter entries, Content content) {
+    Statement(Day day, String name, Instant readAt, int restarts, EntrySorter entries, Content content) {
         this.day = day;
         this.name = name;
+        this.readAt = readAt;
+        this.restarts = restarts;
         this.entries = entries;
         this.content = content;
     }
@@ -38,9 +43,20 @@ public final class Statement implements Closeable {
         return day;
     }
 
-    /// The day's number, the bank's index and, if it is for one account, that account's number.
+    /// The day's number, the bank's index and, if it is for one account, that account's number. A report
+    /// within the day has its first and last height in place of the day's number.
     public String name() {
         return name;
+    }
+
+    /// Ledger time when it was asked for. For a report within the day, that is the time of its last height.
+    public Instant readAt() {
+        return readAt;
+    }
+
+    /// How many restart ceremonies the ledger had had. With a height, it is a position in the feed.
+    public int restarts() {
+        return restarts;
     }
 
     public boolean hasEntries() {

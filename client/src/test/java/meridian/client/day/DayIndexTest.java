@@ -157,6 +157,17 @@ class DayIndexTest {
     private static FeedEntry entry(long height, Event event, AccountId account, long amount) {
         var id = new UUID(-1, height);
         return new FeedEntry(
-                height, 0, event, true, id, account, ABROAD, amount, 11, Operation.NO_DEADLINE, new Reference("beef"));
+                height,
+                0,
+                event,
+                true,
+                id,
+                account,
+                ABROAD,
+                amount,
+                11,
+                Operation.NO_DEADLINE,
+                new Reference("beef"),
+                height % 2 * 1_800_000_000_000L);
     }
 }

@@ -76,7 +76,8 @@ class EntrySorterTest {
                 amount,
                 payee ? before + amount : before - amount,
                 Operation.NO_DEADLINE,
-                Reference.of(reference));
+                Reference.of(reference),
+                random.nextLong(1L << 42));
     }
 
     private static List<Object> visit(EntrySorter sorter) throws IOException {

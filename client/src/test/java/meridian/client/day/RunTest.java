@@ -23,8 +23,8 @@ class RunTest {
     @Test
     void damageThatLeavesTheSumsRightIsNoticed(@TempDir Path dir) throws IOException {
         var account = new AccountId(0, 1);
-        var entry =
-                new FeedEntry(1, 0, Event.TRANSFER, true, new UUID(1, 2), account, account, 5, 11, 0, Reference.NONE);
+        var entry = new FeedEntry(
+                1, 0, Event.TRANSFER, true, new UUID(1, 2), account, account, 5, 11, 0, Reference.NONE, 7);
         try (var file = FileChannel.open(dir.resolve("sort"), CREATE, READ, WRITE)) {
             Run run = Run.append(file, List.of(entry));
             assertEquals(entry.id(), run.open(file, 0).nextEntry().id());

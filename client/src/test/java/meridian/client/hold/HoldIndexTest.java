@@ -46,6 +46,17 @@ class HoldIndexTest {
     private static FeedEntry placed(long height) {
         var account = new AccountId(0, 1);
         return new FeedEntry(
-                height, 0, Event.HOLD_PLACED, false, new UUID(0, height), account, account, 5, 11, 99, Reference.NONE);
+                height,
+                0,
+                Event.HOLD_PLACED,
+                false,
+                new UUID(0, height),
+                account,
+                account,
+                5,
+                11,
+                99,
+                Reference.NONE,
+                7);
     }
 }

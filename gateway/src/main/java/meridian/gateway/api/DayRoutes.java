@@ -12,12 +12,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.client.day.AbsentException;
 import meridian.client.day.BusinessDays;
 import meridian.client.day.Day;
 import meridian.client.day.NetPositions;
 import meridian.client.day.Statement;
-import meridian.gateway.iso.Camt053;
+import meridian.gateway.iso.CamtReport;
+import meridian.gateway.iso.CamtReport.Kind;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.Spelling;
@@ -26,7 +30,8 @@ import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/// Statements and net positions of a closed day. The whole day is proven before the first byte of an answer, so that
+/// Statements and net positions of a closed day, and reports within the open one. All of it is proven before the first
+/// byte of an answer, so that
 /// nodes which fail meanwhile cause an error that the caller can read, and not a part of a statement.
 final class DayRoutes {
     /// For each page of the feed. Old blocks come from disk, behind other banks' questions.
@@ -34,7 +39,7 @@ final class DayRoutes {
 
     @FunctionalInterface
     private interface Report {
-        Response make(BusinessDays days, long day) throws IOException;
+        Response make(BusinessDays days) throws IOException;
     }
 
     private DayRoutes() {}
@@ -43,30 +48,58 @@ final class DayRoutes {
         var parameters = Set.of("format", "account", "date", "min_height", "own_floor", "timeout_ms");
         api.add("GET", "/v1/days/{day}/statement", parameters, DayRoutes::statement);
         api.add("GET", "/v1/days/{day}/positions", Call.READ_PARAMETERS, DayRoutes::positions);
+        api.add(
+                "GET",
+                "/v1/report",
+                Set.of("format", "account", "from_height", "restarts", "min_height", "own_floor", "timeout_ms"),
+                DayRoutes::withinTheDay);
+    }
+
+    private static CompletionStage<Response> withinTheDay(Call call) {
+        Kind kind = kindIn(call, Kind.REPORT, Kind.NOTIFICATION);
+        AccountId only = accountIn(call);
+        boolean isWholeDay = call.request().query("from_height") == null;
+        long fromHeight = Math.max(1, call.request().queryNumber("from_height", 1, Long.MAX_VALUE));
+        int restarts = (int) call.request().queryNumber("restarts", 0, Integer.MAX_VALUE);
+        return run(call, days -> {
+            Statement statement = isWholeDay ? days.today(only) : days.since(fromHeight, restarts, only);
+            return answer(call, statement, kind, only, () -> LocalDate.ofInstant(statement.readAt(), ZoneOffset.UTC));
+        });
     }
 
     private static CompletionStage<Response> statement(Call call) {
-        String format = call.request().query("format");
-        if (format != null && !format.equals("csv") && !format.equals("camt.053")) {
-            throw new HttpError(400, "bad_parameter", "format must be csv or camt.053");
-        }
-        String account = call.request().query("account");
-        AccountId only = account == null ? null : call.vocabulary().ownAccount(account);
+        Kind kind = kindIn(call, Kind.STATEMENT);
+        AccountId only = accountIn(call);
         LocalDate date = dateIn(call);
-        if (date != null && !"camt.053".equals(format)) {
-            throw new HttpError(400, "bad_parameter", "only format=camt.053 has a date");
-        }
-        return run(call, (days, day) -> {
+        if (date != null && kind == null) throw new HttpError(400, "bad_parameter", "only format=camt.053 has a date");
+        long day = call.pathNumber("day", 1, Long.MAX_VALUE);
+        return run(call, days -> {
             Statement statement = days.statement(day, only);
-            try {
-                Response response =
-                        "camt.053".equals(format) ? camt(call, days, statement, only, date) : csv(call, statement);
-                return withHeights(response, statement.day());
-            } catch (RuntimeException e) {
-                statement.close();
-                throw e;
-            }
+            return answer(
+                    call,
+                    statement,
+                    kind,
+                    only,
+                    () -> date != null ? date : LocalDate.ofInstant(days.timeOfClose(statement.day()), ZoneOffset.UTC));
         });
+    }
+
+    /// Null for CSV.
+    private static @Nullable Kind kindIn(Call call, Kind... offered) {
+        String format = call.request().query("format");
+        if (format == null || format.equals("csv")) return null;
+        for (Kind kind : offered) {
+            if (kind.type().equals(format)) return kind;
+        }
+        throw new HttpError(
+                400,
+                "bad_parameter",
+                "format must be csv or " + Stream.of(offered).map(Kind::type).collect(Collectors.joining(" or ")));
+    }
+
+    private static @Nullable AccountId accountIn(Call call) {
+        String account = call.request().query("account");
+        return account == null ? null : call.vocabulary().ownAccount(account);
     }
 
     private static @Nullable LocalDate dateIn(Call call) {
@@ -81,6 +114,28 @@ final class DayRoutes {
         throw new HttpError(400, "bad_parameter", "date must be written like 2027-01-05");
     }
 
+    /// The statement is closed once it is written, or if this fails.
+    private static Response answer(
+            Call call, Statement statement, @Nullable Kind kind, @Nullable AccountId only, Supplier<LocalDate> date)
+            throws IOException {
+        Day day = statement.day();
+        try {
+            if (kind != null && only == null && !statement.hasEntries()) {
+                String message = "no account moved in that time, and a " + kind.type()
+                        + " must have one; name an account, or ask for CSV";
+                throw new AbsentException("no_entries", message, day.asOf());
+            }
+            return (kind == null ? csv(call, statement) : camt(call, kind, statement, date.get()))
+                    .withHeader("meridian-first-height", Long.toString(day.firstHeight()))
+                    .withHeader("meridian-last-height", Long.toString(day.lastHeight()))
+                    .withHeader("meridian-restarts", Integer.toString(statement.restarts()))
+                    .withHeader("meridian-as-of", Long.toString(day.asOf()));
+        } catch (RuntimeException e) {
+            statement.close();
+            throw e;
+        }
+    }
+
     private static Response csv(Call call, Statement statement) {
         return Response.stream(Response.CSV, out -> {
             try (statement) {
@@ -89,33 +144,18 @@ final class DayRoutes {
         });
     }
 
-    private static Response camt(
-            Call call, BusinessDays days, Statement statement, @Nullable AccountId only, @Nullable LocalDate given) {
-        if (only == null && !statement.hasEntries()) {
-            String message = "no account moved that day, and a camt.053 must have one; name an account, or ask for CSV";
-            throw new AbsentException("no_entries", message, statement.day().asOf());
-        }
-        LocalDate date = given != null ? given : LocalDate.ofInstant(days.timeOfClose(statement.day()), ZoneOffset.UTC);
+    private static Response camt(Call call, Kind kind, Statement statement, LocalDate date) {
+        String currency = call.gateway().genesis().currency();
         return Response.stream(IsoRoutes.XML, out -> {
             try (statement) {
-                Camt053.write(
-                        out,
-                        statement,
-                        call.spelling(),
-                        call.gateway().genesis().currency(),
-                        date);
+                CamtReport.write(out, kind, statement, call.spelling(), currency, date);
             }
         });
     }
 
-    private static Response withHeights(Response response, Day day) {
-        return response.withHeader("meridian-first-height", Long.toString(day.firstHeight()))
-                .withHeader("meridian-last-height", Long.toString(day.lastHeight()))
-                .withHeader("meridian-as-of", Long.toString(day.asOf()));
-    }
-
     private static CompletionStage<Response> positions(Call call) {
-        return run(call, (days, day) -> {
+        long day = call.pathNumber("day", 1, Long.MAX_VALUE);
+        return run(call, days -> {
             NetPositions positions = days.netPositions(day);
             Spelling spelling = call.spelling();
             var json = Json.object()
@@ -147,7 +187,6 @@ final class DayRoutes {
 
     /// Makes a report on a thread of its own, which counts against the bank's share until the answer is written.
     private static CompletionStage<Response> run(Call call, Report report) {
-        long day = call.pathNumber("day", 1, Long.MAX_VALUE);
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
         BusinessDays days =
                 call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());
@@ -155,7 +194,7 @@ final class DayRoutes {
         if (!share.tryAcquire())
             throw new HttpError(429, "overloaded", "too many of this bank's reports are under way");
         return CompletableFuture.supplyAsync(
-                        () -> make(report, days, day),
+                        () -> make(report, days),
                         Thread.ofPlatform().name("day-report").daemon()::start)
                 .whenComplete((response, _) -> {
                     if (response == null) share.release();
@@ -163,9 +202,9 @@ final class DayRoutes {
                 .thenApply(response -> releasingAfter(response, share));
     }
 
-    private static Response make(Report report, BusinessDays days, long day) {
+    private static Response make(Report report, BusinessDays days) {
         try {
-            return report.make(days, day);
+            return report.make(days);
         } catch (AbsentException absent) {
             return Call.notFound(absent.code(), String.valueOf(absent.getMessage()), absent.asOf());
         } catch (IOException e) {

@@ -137,6 +137,7 @@ final class FeedRoutes {
             json.writeStartObject();
             json.writeNumberProperty("height", entry.height());
             json.writeNumberProperty("index", entry.index());
+            if (entry.timeMs() != FeedEntry.NO_TIME) json.writeNumberProperty("time_ms", entry.timeMs());
             json.writeStringProperty("event", entry.event().name().toLowerCase(Locale.ROOT));
             if (entry.event() == FeedEntry.Event.DAY_CLOSED) json.writeNumberProperty("day", entry.amount());
             else writePosting(json, entry, spelling);

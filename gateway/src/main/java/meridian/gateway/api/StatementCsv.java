@@ -9,6 +9,7 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.Locale;
 import meridian.client.day.Statement;
+import meridian.gateway.iso.Times;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Spelling;
@@ -16,10 +17,11 @@ import meridian.protocol.proof.Spelling;
 /// Writes a statement as CSV: for each account an opening row, its entries, and a closing row. No cell is free text,
 /// so none needs quoting or can be a formula.
 final class StatementCsv implements Statement.Visitor {
-    private static final String HEADER = "account,event,height,index,id,counterparty,change,balance,reference\n";
+    private static final String HEADER = "account,event,height,index,id,counterparty,change,balance,reference,time\n";
 
     private final Writer out;
     private final Spelling spelling;
+    private final Times times = new Times();
     private String account = "";
 
     private StatementCsv(Writer out, Spelling spelling) {
@@ -52,7 +54,8 @@ final class StatementCsv implements Statement.Visitor {
                 spelling.account(entry.counterparty()),
                 spelling.amount(entry.change()),
                 spelling.amount(entry.balance()),
-                entry.reference().hex()));
+                entry.reference().hex(),
+                times.of(entry.timeMs())));
         out.write('\n');
     }
 
@@ -62,6 +65,6 @@ final class StatementCsv implements Statement.Visitor {
     }
 
     private void writeBalance(String event, long balance) throws IOException {
-        out.write(account + "," + event + ",,,,,," + spelling.amount(balance) + ",\n");
+        out.write(account + "," + event + ",,,,,," + spelling.amount(balance) + ",,\n");
     }
 }

@@ -296,6 +296,30 @@ paths:
           content: { text/csv: { schema: { type: string } }, application/xml: { schema: { type: string } } }
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/report:
+    get:
+      operationId: getReport
+      summary: The open day's debits and credits so far, by account
+      description: |
+        It is proven, and has its headers, like a statement. To get each entry once, go on from one above
+        Meridian-Last-Height, or above the `as_of` of a 404 `no_entries`, with Meridian-Restarts.
+      parameters:
+        - { name: format, in: query, schema: { type: string, enum: [csv, camt.052, camt.054], default: csv } }
+        - name: account
+          in: query
+          description: Only this account, even if it did not move. Otherwise every account that moved.
+          schema: { $ref: "#/components/schemas/Account" }
+        - { name: from_height, in: query, schema: { type: integer, format: int64 }, description: "Begin here, also in an earlier day." }
+        - { name: restarts, in: query, schema: { type: integer, default: 0 }, description: "With `from_height`, as for the feed." }
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: CSV, camt.052.001.08, or camt.054.001.08, which has no balances.
+          content: { text/csv: { schema: { type: string } }, application/xml: { schema: { type: string } } }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/days/{day}/positions:
     get:
       operationId: getNetPositions
@@ -725,10 +749,11 @@ components:
       type: object
       additionalProperties: true
       required: [height, index, event]
-      description: "`day_closed` has only `day` beside these. A transfer within the bank has two entries, the payer's first."
+      description: "`day_closed` has only `day` and `time_ms` beside these. A transfer within the bank has two entries, the payer's first."
       properties:
         height: { type: integer, format: int64 }
         index: { type: integer }
+        time_ms: { type: integer, format: int64, description: Ledger time in its block. Missing before version 3 of the rules. }
         event: { type: string, enum: [transfer, hold_placed, hold_posted, hold_voided, hold_expired, issue, redeem, day_closed] }
         id: { type: string, format: uuid, description: "For anything about a hold, the id that placed it." }
         side: { type: string, enum: [payer, payee] }

@@ -1,5 +1,6 @@
 package meridian.protocol.proof;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import meridian.protocol.operation.AccountId;
@@ -14,7 +15,7 @@ import meridian.protocol.wire.MalformedException;
 /// Lists a block's [FeedEntry] bytes without allocating for each. Execution hashes them and a node that serves a feed
 /// copies them, so the two cannot disagree.
 public final class FeedEntries {
-    /// Hears each entry in order. The array is reused.
+    /// Hears each entry in order, and then the time that ends each bank's [FeedSection]. The array is reused.
     @FunctionalInterface
     public interface Sink {
         void entry(int bank, byte[] bytes, int length);
@@ -37,6 +38,7 @@ public final class FeedEntries {
     private final byte[] balances;
     private final IntFunction<Reference> holdReferences;
     private final Sink sink;
+    private final BitSet banksWithEntries = new BitSet();
     private int holdsEnded;
     private int balancesRead;
     private int index;
@@ -67,9 +69,17 @@ public final class FeedEntries {
         entries.addEndOfBlock(effects, banks);
     }
 
+    /// Where the entry that begins at this position ends.
+    static int endOfEntry(byte[] packed, int at) {
+        int reference = at + TAIL + (packed[at + EVENT] == Event.HOLD_PLACED.ordinal() ? Long.BYTES : 0);
+        MalformedException.require(reference < packed.length, "a feed entry is cut short");
+        return reference + 1 + Byte.toUnsignedInt(packed[reference]);
+    }
+
     public void addEndOfBlock(Effects effects, int banks) {
         effects.expired().forEach(this::addExpiry);
         if (effects.closedDay() != 0) addEndOfDay(effects.closedDay(), banks);
+        if (effects.timeMs() != 0) addTime(effects.timeMs());
         MalformedException.require(balancesRead == effects.balances().size(), "more balances than entries");
         MalformedException.require(holdsEnded >= effects.holdReferences().size(), "more references than holds");
     }
@@ -112,8 +122,19 @@ public final class FeedEntries {
         begin(Event.DAY_CLOSED, 0, 0, day);
         setSide(0, 0, false, 0);
         for (int bank = 0; bank < banks; bank++) {
-            if (sink.wants(bank)) sink.entry(bank, entry, length);
+            if (sink.wants(bank)) sendTo(bank);
         }
+    }
+
+    private void addTime(long timeMs) {
+        BigEndian.putLong(entry, 0, timeMs);
+        for (int bank = banksWithEntries.nextSetBit(0); bank >= 0; bank = banksWithEntries.nextSetBit(bank + 1))
+            sink.entry(bank, entry, Long.BYTES);
+    }
+
+    private void sendTo(int bank) {
+        banksWithEntries.set(bank);
+        sink.entry(bank, entry, length);
     }
 
     private FeedEntries describe(Event event, OperationCursor operation, byte[] packed) {
@@ -167,7 +188,7 @@ public final class FeedEntries {
         balancesRead += Long.BYTES;
         if (!sink.wants(AccountId.bankOf(accountKey))) return;
         setSide(accountKey, counterpartyKey, payee, balance);
-        sink.entry(AccountId.bankOf(accountKey), entry, length);
+        sendTo(AccountId.bankOf(accountKey));
     }
 
     private void setSide(long accountKey, long counterpartyKey, boolean payee, long balance) {

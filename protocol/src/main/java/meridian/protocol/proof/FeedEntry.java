@@ -16,6 +16,7 @@ import meridian.protocol.wire.Reader;
 /// @param amount in minor units; for [Event#DAY_CLOSED], which has no accounts, the day's number
 /// @param balance the account's, just after this entry, held money included
 /// @param expiresMs for [Event#HOLD_PLACED]; otherwise [Operation#NO_DEADLINE]
+/// @param timeMs ledger time in its block; [#NO_TIME] before version 3 of the rules
 public record FeedEntry(
         long height,
         int index,
@@ -27,7 +28,9 @@ public record FeedEntry(
         long amount,
         long balance,
         long expiresMs,
-        Reference reference) {
+        Reference reference,
+        long timeMs) {
+    public static final long NO_TIME = 0;
 
     /// An event's position here is its code.
     public enum Event {
@@ -55,7 +58,7 @@ public record FeedEntry(
     }
 
     /// Reads what [FeedEntries] wrote.
-    static FeedEntry read(Reader in, long height) {
+    static FeedEntry read(Reader in, long height, long timeMs) {
         int index = in.u32();
         Event event = in.oneOf(Event.BY_CODE);
         return new FeedEntry(
@@ -69,6 +72,7 @@ public record FeedEntry(
                 in.u64(),
                 in.u64(),
                 event == Event.HOLD_PLACED ? in.u64() : Operation.NO_DEADLINE,
-                Reference.read(in));
+                Reference.read(in),
+                timeMs);
     }
 }

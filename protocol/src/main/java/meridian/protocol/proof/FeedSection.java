@@ -6,12 +6,14 @@ import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.wire.BigEndian;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// All of one bank's feed entries at one height, still packed.
+/// All of one bank's feed entries at one height, still packed. From version 3 of the rules the block's time
+/// follows them, so the hash that proves them proves it too.
 public record FeedSection(long height, Bytes packed) implements Writable {
     /// The smallest post or void of a hold. No other operation makes as much of a feed for its size.
     private static final int DECISION_BYTES = Operations.TRANSFER_BYTES + 16;
@@ -25,8 +27,17 @@ public record FeedSection(long height, Bytes packed) implements Writable {
 
     public List<FeedEntry> entries() {
         var entries = new ArrayList<FeedEntry>();
-        for (var in = new Reader(packed.array()); in.remaining() > 0; ) entries.add(FeedEntry.read(in, height));
+        long timeMs = timeMs();
+        for (var in = new Reader(packed.array()); in.remaining() > Long.BYTES; )
+            entries.add(FeedEntry.read(in, height, timeMs));
         return entries;
+    }
+
+    private long timeMs() {
+        byte[] bytes = packed.array();
+        int at = 0;
+        while (bytes.length - at > Long.BYTES) at = FeedEntries.endOfEntry(bytes, at);
+        return bytes.length - at == Long.BYTES ? BigEndian.getLong(bytes, at) : FeedEntry.NO_TIME;
     }
 
     /// The bank's head after these entries.

@@ -79,7 +79,9 @@ final class Feeds {
     }
 
     private static byte[] encodedWithoutBalances(Effects effects) {
-        return new Effects(NO_BALANCES, effects.expired(), effects.closedDay(), effects.holdReferences()).encoded();
+        return new Effects(
+                        NO_BALANCES, effects.expired(), effects.closedDay(), effects.holdReferences(), effects.timeMs())
+                .encoded();
     }
 
     /// The balances come first in the encoding, and bound what may follow them.

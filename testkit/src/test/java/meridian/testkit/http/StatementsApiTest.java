@@ -9,14 +9,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.UUID;
+import meridian.protocol.json.Json;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /// Three closed days, of which the second is empty, and a fourth that is open.
 class StatementsApiTest {
@@ -74,7 +79,6 @@ class StatementsApiTest {
         assertEquals(List.of("B01-9 opening 1000.00", "B01-9 closing 1000.00"), rows("3/statement?account=B01-9"));
     }
 
-    /// The one comes from the index, and the other from the feed.
     @Test
     void anAccountsStatementIsItsPartOfTheBanks() throws Exception {
         assertEquals(THIRD_DAY.subList(0, 5), rows("3/statement?account=B01-1"));
@@ -101,6 +105,90 @@ class StatementsApiTest {
         String quiet =
                 get("2/statement?format=camt.053&account=B01-9&date=2027-03-01").text();
         assertEquals(List.of("2027-03-01", "2027-03-01"), select(quiet, "camt.053.001.08", "//Bal", "Dt"));
+    }
+
+    @Test
+    void theOpenDayIsReportedSoFarWithItsBalancesOrWithout() throws Exception {
+        String report = report("B01", "format=camt.052").text();
+        assertEquals(
+                List.of("B01-1 992.50 892.50 DBIT 100.00", "B01-3 1000.00 1100.00 CRDT 100.00"),
+                select(
+                        report,
+                        "camt.052.001.08",
+                        "//Rpt",
+                        "concat(Acct/Id/Othr/Id, ' ', Bal[.//Cd='OPBD']/Amt, ' ', Bal[.//Cd='ITBD']/Amt, ' ', Ntry/CdtDbtInd, ' ', Ntry/Amt)"));
+        assertEquals(
+                List.of("B01-3 0 1 CRDT"),
+                select(
+                        report("B01", "format=camt.054&account=B01-3").text(),
+                        "camt.054.001.08",
+                        "//Ntfctn",
+                        "concat(Acct/Id/Othr/Id, ' ', count(Bal), ' ', count(Ntry), ' ', Ntry/CdtDbtInd)"));
+        assertEquals(
+                List.of("996.00", "996.00"),
+                select(report("B01", "format=camt.052&account=B01-2").text(), "camt.052.001.08", "//Bal", "Amt"));
+        assertEquals("no_entries", report("B02", "format=camt.054").field("error"));
+        assertEquals(400, report("B01", "format=camt.053").status());
+        assertEquals(403, report("B01", "account=B02-1").status());
+    }
+
+    /// The open day comes from the index once that has begun, and a report from a height from the feed.
+    @Test
+    void reportsFromAHeightJoinWithNoGapAcrossTheCloseOfADay() throws Exception {
+        Answer today = report("B01", "");
+        assertEquals(
+                today.text(),
+                report(
+                                "B01",
+                                "from_height="
+                                        + today.headers()
+                                                .firstValue("meridian-first-height")
+                                                .orElseThrow())
+                        .text());
+        assertEquals(today.text(), report("B01", "").text());
+        long next = today.headers().firstValueAsLong("meridian-last-height").orElseThrow() + 1;
+        assertEquals(1, report("B01", "from_height=" + next).text().lines().count());
+        assertEquals(
+                List.of("10.00", "1.00", "1.00", "2.50", "100.00"),
+                select(
+                        report("B01", "from_height=1&account=B01-1&format=camt.054")
+                                .text(),
+                        "camt.054.001.08",
+                        "//Ntry",
+                        "Amt"));
+    }
+
+    @Test
+    void everyEntryHasTheTimeThatItsReceiptProves() throws Exception {
+        var proven = new HashMap<String, Instant>();
+        for (JsonNode entry : ledger.asBank("B01", "/v1/feed", null).json().path("entries")) {
+            Instant time = Instant.ofEpochMilli(Json.integer(entry, "time_ms"));
+            if (!entry.has("id")) continue;
+            String position = Json.integer(entry, "height") + "/" + Json.integer(entry, "index");
+            JsonNode receipt = ledger.asBank("B01", "/v1/feed/" + position + "/receipt", null)
+                    .json();
+            assertEquals(Instant.parse(Json.text(receipt, "time")), time);
+            proven.put(position, time);
+        }
+        String entry = "concat(AcctSvcrRef, ' ', %s/DtTm)";
+        var listed = new ArrayList<>(select(
+                get("3/statement?format=camt.053").text(), "camt.053.001.08", "//Ntry", entry.formatted("ValDt")));
+        for (String type : List.of("camt.052", "camt.054"))
+            listed.addAll(select(
+                    report("B01", "format=" + type).text(), type + ".001.08", "//Ntry", entry.formatted("BookgDt")));
+        get("1/statement")
+                .text()
+                .lines()
+                .map(row -> row.split(",", -1))
+                .filter(cells -> cells[1].equals("transfer"))
+                .forEach(cells -> listed.add(cells[2] + "/" + cells[3] + " " + cells[9]));
+        assertEquals(9, listed.size());
+        for (String each : listed)
+            assertEquals(proven.get(each.split(" ", -1)[0]), Instant.parse(each.split(" ", -1)[1]));
+    }
+
+    private static Answer report(String bank, String query) throws Exception {
+        return ledger.asBank(bank, "/v1/report?" + query, null);
     }
 
     @Test

@@ -27,6 +27,11 @@ public final class IsoDocuments {
         return Files.isDirectory(SCHEMAS);
     }
 
+    private static Path fileOf(String schema) {
+        Path common = SCHEMAS.resolve(schema + ".xsd");
+        return Files.exists(common) ? common : SCHEMAS.resolveSibling("flows/xsd/" + schema + ".xsd");
+    }
+
     public static String pacs008(String messageId, String... transactions) {
         return """
                 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
@@ -78,7 +83,7 @@ public final class IsoDocuments {
         assumingThat(
                 hasSchemas(),
                 () -> SchemaFactory.newDefaultInstance()
-                        .newSchema(SCHEMAS.resolve(schema + ".xsd").toFile())
+                        .newSchema(fileOf(schema).toFile())
                         .newValidator()
                         .validate(new StreamSource(new StringReader(document))));
         var tree = DocumentBuilderFactory.newDefaultInstance()

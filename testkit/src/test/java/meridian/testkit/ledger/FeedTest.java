@@ -40,6 +40,14 @@ class FeedTest {
     }
 
     @Test
+    void everyEntryHasItsBlocksTime() {
+        List<FeedEntry> entries = entries(page(1, 1, LAST.height(), true));
+        assertTrue(entries.stream().map(FeedEntry::timeMs).distinct().count() > 1);
+        for (FeedEntry entry : entries)
+            assertEquals(BUSY.at(entry.height()).commit().timeMillis(), entry.timeMs());
+    }
+
+    @Test
     void openingPlusEntriesIsClosingAndEveryBankEndsEachDayAtOneHeight() {
         var ends = new ArrayList<List<Long>>();
         for (int bank = 0; bank < BusyLedger.BANKS; bank++) {

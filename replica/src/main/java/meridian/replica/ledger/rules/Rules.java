@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationCursor;
@@ -120,7 +121,8 @@ public final class Rules {
         approvals.lapse(law.timeMs());
         RecordTree held = law.isFirstVersion() ? null : accounts.compactHeld(holds.count());
         if (held != null) trees.put(Table.HELD, held);
-        return postings.effects(expired, businessDay.closeIfAgreed(law));
+        Effects effects = postings.effects(expired, businessDay.closeIfAgreed(law));
+        return law.version() >= NewForms.RULES ? effects.at(law.timeMs()) : effects;
     }
 
     /// How large the state can grow under version 2 of the rules and this roster's quotas.

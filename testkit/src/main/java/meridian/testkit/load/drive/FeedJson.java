@@ -35,7 +35,8 @@ record FeedJson(Spellings spellings) {
                 Amount.parse(Json.text(json, "amount"), spellings.decimals()),
                 Amount.parseBalance(Json.text(json, "balance"), spellings.decimals()),
                 Operation.NO_DEADLINE,
-                Reference.NONE);
+                Reference.NONE,
+                FeedEntry.NO_TIME);
     }
 
     private AccountId account(JsonNode json, String field) {
