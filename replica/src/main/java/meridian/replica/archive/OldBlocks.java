@@ -15,6 +15,7 @@ import meridian.replica.ledger.Parallel;
 import meridian.replica.packing.PackedBlocks;
 import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.BlockReader;
+import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +95,7 @@ public final class OldBlocks implements BlockReader {
                     place.frame.heights().last());
         }
         byte[] record = log.read(height);
-        return record == null ? null : new Stretch(StoredBlock.batchesOf(bank, record), height);
+        return record == null ? null : new Stretch(new OpenBlock(record).batchesOf(bank), height);
     }
 
     /// Like [#read(long, long, int)], for a command that has the machine to itself: it fetches and unpacks up to

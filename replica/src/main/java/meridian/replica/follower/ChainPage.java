@@ -7,9 +7,8 @@ import java.util.function.LongFunction;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.BatchResult;
-import meridian.protocol.proof.ProvenBlock;
 import meridian.replica.follower.Findings.Found;
-import org.jspecify.annotations.Nullable;
+import meridian.replica.storage.OpenBlock;
 
 /// Gathers a bank's consecutive applied batches for one answer.
 final class ChainPage {
@@ -43,13 +42,10 @@ final class ChainPage {
     }
 
     /// Only the last link needs a proof, so only its block is decoded in full.
-    Optional<Found> proved(LongFunction<byte @Nullable []> recordAt) {
+    Optional<Found> proved(LongFunction<Optional<OpenBlock>> blockAt) {
         if (links.isEmpty()) return Optional.empty();
         BatchResult last = links.getLast().result();
-        byte[] record = recordAt.apply(last.height());
-        if (record == null) return Optional.empty();
-        ProvenBlock block = Findings.proven(record);
-        var proof = block.batchProof(block.batchResults().indexOf(last)).proof();
-        return Optional.of(new Found(last.height(), new Finding.Chain(links, proof)));
+        return blockAt.apply(last.height())
+                .map(block -> new Found(last.height(), new Finding.Chain(links, block.proofOf(last))));
     }
 }

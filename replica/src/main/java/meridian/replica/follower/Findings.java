@@ -1,7 +1,6 @@
 package meridian.replica.follower;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.message.Finding;
@@ -12,6 +11,7 @@ import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.FeedResults;
 import meridian.protocol.proof.FeedSection;
 import meridian.protocol.proof.ProvenBlock;
+import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 
 /// Builds answers from stored records. The records may have gaps between them, so each answer is checked for being
@@ -22,20 +22,19 @@ final class Findings {
 
     private Findings() {}
 
-    static Optional<Found> chain(List<byte[]> records, int bank, long afterSequence) {
+    static Optional<Found> chain(List<OpenBlock> blocks, int bank, long afterSequence) {
         var page = new ChainPage(afterSequence);
-        var byHeight = new HashMap<Long, byte[]>();
-        for (byte[] record : records) {
+        for (OpenBlock block : blocks) {
             if (page.isFull()) break;
-            byHeight.put(StoredBlock.heightIn(record), record);
-            page.add(StoredBlock.batchesOf(bank, record));
+            page.add(block.batchesOf(bank));
         }
-        return page.proved(byHeight::get);
+        return page.proved(height ->
+                blocks.stream().filter(block -> block.height() == height).findFirst());
     }
 
-    static Optional<Found> batchAt(List<byte[]> records, int index) {
-        if (records.isEmpty()) return Optional.empty();
-        ProvenBlock block = proven(records.getFirst());
+    static Optional<Found> batchAt(List<OpenBlock> blocks, int index) {
+        if (blocks.isEmpty()) return Optional.empty();
+        ProvenBlock block = blocks.getFirst().proven();
         for (int i = 0; i < block.batchResults().size(); i++) {
             int within = index - block.batchResults().get(i).firstIndex();
             if (within >= 0 && within < block.outcomes(i).size()) {
@@ -46,23 +45,23 @@ final class Findings {
         return Optional.empty();
     }
 
-    static Optional<Found> headerAt(List<byte[]> records) {
-        return records.stream()
+    static Optional<Found> headerAt(List<OpenBlock> blocks) {
+        return blocks.stream()
                 .findFirst()
-                .map(record -> StoredBlock.decode(record).block().header())
+                .map(open -> StoredBlock.decode(open.record()).block().header())
                 .map(header -> new Found(header.height(), new Finding.HeaderAt(header)));
     }
 
     /// @param state proves where the feed ends at `stateHeight`
-    static Optional<Found> feed(List<byte[]> records, long fromHeight, BankProof state, long stateHeight) {
+    static Optional<Found> feed(List<OpenBlock> blocks, long fromHeight, BankProof state, long stateHeight) {
         int bank = state.bank();
         var sections = new ArrayList<FeedSection>();
         FeedHead start = null;
         StoredBlock.Fields last = null;
         int bytes = 0;
-        for (byte[] record : records) {
+        for (OpenBlock open : blocks) {
             if (bytes >= Finding.Chain.PAGE_BYTES || sections.size() == FeedPage.MAX_SECTIONS) break;
-            StoredBlock.Fields block = StoredBlock.fieldsIn(record);
+            StoredBlock.Fields block = StoredBlock.fieldsIn(open.record());
             FeedResults feeds = block.results().feeds();
             FeedHead before = feeds.extended().get(feeds.positionOf(bank)).before();
             if (last == null ? before.height() >= fromHeight : before.height() != last.height()) break;
@@ -78,10 +77,5 @@ final class Findings {
                 : BlockFeeds.of(last.batches(), last.results()).endFor(bank);
         var page = new Finding.Feed(new FeedPage(bank, start, sections, end));
         return Optional.of(new Found(reachesEnd ? stateHeight : last.height(), page));
-    }
-
-    static ProvenBlock proven(byte[] record) {
-        StoredBlock stored = StoredBlock.decode(record);
-        return ProvenBlock.of(stored.block(), stored.results());
     }
 }

@@ -20,6 +20,7 @@ import meridian.replica.follower.Findings.Found;
 import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.ChainView;
+import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 import meridian.replica.storage.Topics;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class HistoryReads {
             Asker asker,
             long height,
             Reading read,
-            Function<List<byte[]>, Optional<Found>> find,
+            Function<List<OpenBlock>, Optional<Found>> find,
             Predicate<Found> missesNothing,
             @Nullable Supplier<Optional<Found>> inOld,
             @Nullable Anchor known) {
@@ -59,7 +60,7 @@ final class HistoryReads {
                 Asker asker,
                 long height,
                 Reading read,
-                Function<List<byte[]>, Optional<Found>> find,
+                Function<List<OpenBlock>, Optional<Found>> find,
                 @Nullable Anchor known) {
             this(asker, height, read, find, _ -> true, null, known);
         }
@@ -70,6 +71,7 @@ final class HistoryReads {
     private final Supplier<EpochChain> epochs;
     private final Loop decoding;
     private final int maxSearchBytes;
+    private final OpenBlocks log;
     private final RecentFeeds feeds;
     private final SearchQueue recent;
     private final SearchQueue old;
@@ -80,6 +82,7 @@ final class HistoryReads {
         this.epochs = follower::epochs;
         this.decoding = platform.loop("history");
         this.maxSearchBytes = REPLIES_PER_SEARCH * follower.settings().replyBytes();
+        this.log = new OpenBlocks(store);
         this.feeds = new RecentFeeds(decoding, RecentFeeds.MAX_BYTES);
         this.recent = new SearchQueue(store.loop(), SHARE_BYTES);
         this.old = new SearchQueue(store.loop(), SHARE_BYTES);
@@ -99,7 +102,7 @@ final class HistoryReads {
                         asker,
                         from,
                         (chain, maxBytes) -> chain.blocks().search(from, chain.newestHeight(), topic, maxBytes),
-                        records -> Findings.chain(records, asker.bank(), question.afterSequence()),
+                        blocks -> Findings.chain(blocks, asker.bank(), question.afterSequence()),
                         found -> found.finding() instanceof Finding.Chain page
                                 && page.links().getFirst().result().sequence() == question.afterSequence() + 1,
                         () -> oldChain(asker.bank(), question),
@@ -107,14 +110,14 @@ final class HistoryReads {
     }
 
     void batchAt(Asker asker, Question.BatchAt question) {
-        inBlock(asker, question.height(), records -> Findings.batchAt(records, question.index()));
+        inBlock(asker, question.height(), blocks -> Findings.batchAt(blocks, question.index()));
     }
 
     void headerAt(Asker asker, Question.HeaderAt question) {
         inBlock(asker, question.height(), Findings::headerAt);
     }
 
-    private void inBlock(Asker asker, long height, Function<List<byte[]>, Optional<Found>> find) {
+    private void inBlock(Asker asker, long height, Function<List<OpenBlock>, Optional<Found>> find) {
         submit(
                 asker.queryId(),
                 BLOCK_BYTES,
@@ -158,8 +161,8 @@ final class HistoryReads {
                         asker,
                         fromHeight,
                         (chain, maxBytes) -> chain.blocks().search(fromHeight, end.height(), topic, maxBytes),
-                        records -> Findings.feed(
-                                records, fromHeight, state, anchor.commit().height()),
+                        blocks -> Findings.feed(
+                                blocks, fromHeight, state, anchor.commit().height()),
                         anchor));
     }
 
@@ -187,15 +190,16 @@ final class HistoryReads {
 
     private void searchLog(Search search, Runnable otherwise, Runnable done) {
         findInLog(search, maxSearchBytes, found -> {
-            if (!answer(search, found, store.recent())) otherwise.run();
+            if (!answer(search, found, log.chain())) otherwise.run();
             done.run();
         });
     }
 
     private void findInLog(Search search, int maxBytes, Consumer<Optional<Found>> then) {
-        List<byte[]> records = search.read.from(store.recent(), maxBytes);
+        List<OpenBlock> blocks =
+                search.read.from(log.chain(), maxBytes).stream().map(log::open).toList();
         decoding.post(() -> {
-            Optional<Found> found = search.find.apply(records);
+            Optional<Found> found = search.find.apply(blocks);
             store.loop().post(() -> then.accept(found));
         });
     }
@@ -204,7 +208,9 @@ final class HistoryReads {
         archive.loop().post(() -> {
             Optional<Found> found = search.inOld != null
                     ? search.inOld.get()
-                    : search.find.apply(search.read.from(archive.chain(), maxSearchBytes));
+                    : search.find.apply(search.read.from(archive.chain(), maxSearchBytes).stream()
+                            .map(OpenBlock::new)
+                            .toList());
             if (!answer(search, found, archive.chain())) search.asker.unavailable();
             store.loop().post(done);
         });
@@ -224,7 +230,7 @@ final class HistoryReads {
             if (page.isFull() || decoding.nanoTime() - startNanos > allowed.toNanos()) break;
             height = blocks.nextAbout(topic, stretch.lastHeight() + 1);
         }
-        return page.proved(blocks::read);
+        return page.proved(height -> Optional.ofNullable(blocks.read(height)).map(OpenBlock::new));
     }
 
     private boolean answer(Search search, Optional<Found> found, ChainView chain) {

@@ -13,6 +13,7 @@ import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
+import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 
 /// A *frame*: the records of consecutive heights, packed so that they need nothing outside it.
@@ -77,7 +78,7 @@ public final class PackedBlocks {
         var in = new Reader(frame);
         if (isVerbatim(in)) {
             return unpack(frame).stream()
-                    .flatMap(record -> StoredBlock.batchesOf(bank, record).stream())
+                    .flatMap(record -> new OpenBlock(record).batchesOf(bank).stream())
                     .toList();
         }
         long first = in.u64();

@@ -2,8 +2,6 @@ package meridian.replica.storage;
 
 import static meridian.protocol.wire.MalformedException.require;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -13,7 +11,6 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -123,26 +120,6 @@ public record StoredBlock(
         return BlockResults.read(atResults(record));
     }
 
-    /// One bank's batches with their results. The other banks' are passed over without being hashed, which is most
-    /// of the cost of [#decode].
-    public static List<Link> batchesOf(int bank, byte[] record) {
-        Reader in = atResults(record);
-        BlockResults results = BlockResults.read(in);
-        BlockHeader.read(in);
-        var links = new ArrayList<Link>();
-        int firstIndex = 0;
-        for (int position = 0, count = in.u32(); position < count; position++) {
-            BlockResults.OfBatch result = results.batches().get(position);
-            var start = ByteBuffer.wrap(record, record.length - in.remaining(), in.remaining());
-            if (Batch.skip(in) == bank) {
-                Batch batch = Batch.read(new Reader(start));
-                links.add(new Link(batch, result.resultOf(batch, results.height(), firstIndex), result.outcomes()));
-            }
-            firstIndex += result.outcomes().size();
-        }
-        return links;
-    }
-
     /// A stored block of which nothing has been hashed, and so nothing checked.
     ///
     /// @param header without its batches' hashes
@@ -165,7 +142,7 @@ public record StoredBlock(
                 in.list(Limits.BLOCK_BATCHES, Batch.Fields::read));
     }
 
-    private static Reader atResults(byte[] record) {
+    static Reader atResults(byte[] record) {
         Reader in = atCertificate(record);
         in.optional(Certificate::readCommit);
         return in;

@@ -20,6 +20,7 @@ import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.packing.PackedBlocks;
+import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -106,7 +107,7 @@ class PackedBlocksTest {
         IntStream.rangeClosed(0, BusyLedger.BANKS)
                 .forEach(bank -> assertEquals(
                         records.stream()
-                                .flatMap(record -> StoredBlock.batchesOf(bank, record).stream())
+                                .flatMap(record -> new OpenBlock(record).batchesOf(bank).stream())
                                 .toList(),
                         PackedBlocks.batchesOf(bank, frame)));
     }

@@ -6,21 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import meridian.protocol.message.ClientMessage;
 import meridian.replica.follower.FollowerSettings;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Costs;
 import org.junit.jupiter.api.Test;
 
-/// A gateway that misses its results asks for its chain, and a node searches its log for one bank at a time.
+/// A gateway that misses its results asks for its chain, and all banks ask about the same blocks.
 class MissedResultsTest {
     private static final int BANKS = 400;
 
     /// Each byte stands for twenty, as in the blocks of a far higher rate.
     @Test
-    @KnownBug("transfers still waiting")
     void hundredsOfBanksThatMissTheirResultsTogetherHaveThemWithinTenSeconds() {
         var consortium = Simulation.withSeed(1)
                 .cores(4)
@@ -41,6 +38,6 @@ class MissedResultsTest {
         consortium.runFor(ofSeconds(10));
 
         int waiting = traffic.pending().size();
-        ExpectedFailure.promise(() -> assertEquals(0, waiting, "transfers still waiting"));
+        assertEquals(0, waiting, "transfers still waiting");
     }
 }

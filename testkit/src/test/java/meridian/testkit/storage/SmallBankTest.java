@@ -18,6 +18,7 @@ import meridian.replica.archive.OldBlocks;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
+import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 import meridian.testkit.ledger.Workbench;
 import meridian.testkit.simulation.disk.SimBucket;
@@ -50,7 +51,7 @@ class SmallBankTest {
         List<Link> trueBatchesOf(int bank) {
             return records.stream()
                     .limit(sealedHeight)
-                    .flatMap(record -> StoredBlock.batchesOf(bank, record).stream())
+                    .flatMap(record -> new OpenBlock(record).batchesOf(bank).stream())
                     .toList();
         }
 

@@ -1,0 +1,86 @@
+package meridian.replica.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BlockHeader;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.message.Finding.Chain.Link;
+import meridian.protocol.proof.BatchResult;
+import meridian.protocol.proof.BlockResults;
+import meridian.protocol.proof.ProvenBlock;
+import meridian.protocol.proof.ResultProof;
+import meridian.protocol.wire.Reader;
+import org.jspecify.annotations.Nullable;
+
+/// An encoded [StoredBlock] that is picked apart and hashed at most once, however many banks ask about it. For one
+/// thread at a time.
+public final class OpenBlock {
+    private record Place(int bank, int offset, int firstIndex, BlockResults.OfBatch result) {}
+
+    private final byte[] record;
+    private @Nullable List<Place> places;
+    private @Nullable List<ResultProof> proofs;
+
+    public OpenBlock(byte[] record) {
+        this.record = record;
+    }
+
+    public byte[] record() {
+        return record;
+    }
+
+    public long height() {
+        return StoredBlock.heightIn(record);
+    }
+
+    /// One bank's batches with their results. The other banks' are not hashed, which is most of the cost of decoding.
+    public List<Link> batchesOf(int bank) {
+        if (places == null) places = findPlaces();
+        var links = new ArrayList<Link>();
+        for (Place place : places) {
+            if (place.bank != bank) continue;
+            Batch batch = Batch.read(new Reader(ByteBuffer.wrap(record, place.offset, record.length - place.offset)));
+            links.add(
+                    new Link(batch, place.result.resultOf(batch, height(), place.firstIndex), place.result.outcomes()));
+        }
+        return links;
+    }
+
+    /// The result must be one of this block's.
+    public ResultProof proofOf(BatchResult result) {
+        if (proofs == null) {
+            ProvenBlock block = proven();
+            proofs = IntStream.range(0, block.batchResults().size())
+                    .mapToObj(position -> block.batchProof(position).proof())
+                    .toList();
+        }
+        return proofs.stream()
+                .filter(proof -> proof.result().equals(result))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /// Decodes all of it, at each call.
+    public ProvenBlock proven() {
+        StoredBlock stored = StoredBlock.decode(record);
+        return ProvenBlock.of(stored.block(), stored.results());
+    }
+
+    private List<Place> findPlaces() {
+        Reader in = StoredBlock.atResults(record);
+        BlockResults results = BlockResults.read(in);
+        BlockHeader.read(in);
+        var found = new ArrayList<Place>();
+        int firstIndex = 0;
+        for (int position = 0, count = in.count(Limits.BLOCK_BATCHES); position < count; position++) {
+            BlockResults.OfBatch result = results.batches().get(position);
+            int offset = record.length - in.remaining();
+            found.add(new Place(Batch.skip(in), offset, firstIndex, result));
+            firstIndex += result.outcomes().size();
+        }
+        return found;
+    }
+}
