@@ -8,19 +8,35 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import meridian.cli.csv.Spellings;
 import meridian.testkit.chaos.history.Promise;
+import meridian.testkit.chaos.history.Recorder;
 import meridian.testkit.chaos.traffic.Api.Reply;
 import meridian.testkit.chaos.traffic.Script.Account;
 
 /// Payments by message between fresh accounts, each of which two banks offer to a third at once. Each payer's status is
-/// held against
-/// the payee's, and all of them against the balances.
+/// held against the payee's, and all of them against the balances.
 final class Remittances {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
     private static final int PAYMENTS = 20;
 
+    /// What a whole run's payments came to. Banks would also agree if none were ever paid.
+    static final class Tally {
+        private final LongAdder ended = new LongAdder();
+        private final LongAdder paid = new LongAdder();
+
+        void expectSomePaid(Crew crew, Recorder recorder) throws InterruptedException {
+            while (crew.isWorking()) Thread.sleep(RETRY_PAUSE);
+            // A few may all have met faults.
+            if (ended.sum() < PAYMENTS) return;
+            String what = "the payments made of " + ended + " offered";
+            recorder.expect(Promise.BANKS_AGREE, what, "some", paid.sum() > 0 ? "some" : "none");
+        }
+    }
+
+    private final Tally tally;
     private final Inbox inbox;
     private final SplittableRandom dice;
     private final Script script;
@@ -28,7 +44,8 @@ final class Remittances {
     private final Account payee;
 
     /// The first two banks pay.
-    Remittances(List<Teller> tellers, Inbox inbox, SplittableRandom dice) {
+    Remittances(List<Teller> tellers, Inbox inbox, Tally tally, SplittableRandom dice) {
+        this.tally = tally;
         this.inbox = inbox;
         this.dice = dice;
         script = new Script(tellers, dice);
@@ -65,6 +82,8 @@ final class Remittances {
                 paid[i]++;
                 expect("the banks that paid " + id, "1", String.valueOf(++credits));
             }
+            tally.paid.add(credits);
+            tally.ended.increment();
         } catch (ExecutionException e) {
             throw new IllegalStateException(e);
         } finally {

@@ -70,11 +70,13 @@ public final class Traffic {
 
     private static void startRemittances(List<Teller> tellers, Crew crew, SplittableRandom fresh) {
         var inbox = new Inbox(tellers.getLast());
+        var tally = new Remittances.Tally();
+        crew.start(() -> tally.expectSomePaid(crew, inbox.teller().recorder()));
         for (int i = 0; i < SCRIPTS; i++) {
             SplittableRandom forPayee = fresh.split();
             SplittableRandom forPayers = fresh.split();
             crew.repeat(Duration.ofMillis(200), () -> inbox.serve(crew, forPayee));
-            crew.repeat(Duration.ofMillis(200), () -> new Remittances(tellers, inbox, forPayers).play(crew));
+            crew.repeat(Duration.ofMillis(200), () -> new Remittances(tellers, inbox, tally, forPayers).play(crew));
         }
     }
 }

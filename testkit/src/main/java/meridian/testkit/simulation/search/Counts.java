@@ -78,6 +78,7 @@ public record Counts(Map<Measure, Long> values) {
         HOLDS_POSTED(Long::sum),
         ISSUES_AND_REDEMPTIONS(Long::sum),
         DAYS_CLOSED(Long::sum),
+        OFFERS_PAID(Long::sum),
         SLOWEST_RESUMPTION_MS(Math::max),
         SIMULATED_SECONDS(Long::sum),
         MESSAGES(Long::sum),

@@ -104,10 +104,10 @@ public final class RandomRun {
         traffic.stop();
         callers.stop();
         messages.forEach(MessageTraffic::finish);
-        offers.forEach(OfferTraffic::finish);
+        long offersPaid = offers.stream().mapToLong(OfferTraffic::finish).sum();
         settle();
         if (extras.chance(SHARE_WITH_WORST_DAY)) WorstDay.strike(stage, extras);
-        return Counts.of(consortium, resumed);
+        return Counts.of(consortium, resumed).plus(new Counts(Map.of(Counts.Measure.OFFERS_PAID, offersPaid)));
     }
 
     private OfferTraffic startOffers() {

@@ -36,6 +36,7 @@ class SeedsTest {
         if (!result.failures().isEmpty()) throw result.failures().firstEntry().getValue();
         assertEquals(SHARE, result.passed().get(Measure.SEEDS));
         assertLongEnough(result.passed());
+        assertTrue(result.passed().get(Measure.OFFERS_PAID) > 0, "banks would also agree if no offer were paid");
     }
 
     /// A change to the code changes what a seed does, so each bug also has a scenario of its own. The journal says
