@@ -5,11 +5,12 @@ It models the rules, not the code. The relay may lose, delay and repeat any lett
 arrive at any later time, at any gateway. A payer's gateways keep nothing, so they are not told apart: any of them may
 act on any verdict, or give up, at any time. The payee's system may give each of its gateways another verdict. A
 resend may have a new stamp, and so a later deadline. An outage is time that passes while nothing else happens.
+A second search covers the returns of one payment, of which any number of gateways may hold copies.
 Exits with 0 if the rules hold, and each weakening breaks them.
 """
 import sys
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple, TypeVar
 
 DEADLINE, LEASE, END = 2, 1, 3  # in ticks of the ledger's clock
@@ -141,29 +142,111 @@ def flaw(state: State) -> str | None:
     return None
 
 
-def search(without: str) -> tuple[bool, str]:
-    seen = {State()}
+def explore(start: T, successors: Callable[[T], Iterator[T]], flaw_of: Callable[[T], str | None],
+            is_goal: Callable[[T], bool]) -> tuple[bool, str]:
+    seen = {start}
     queue = deque(seen)
     while queue:
-        for state in steps(queue.popleft(), without):
+        for state in successors(queue.popleft()):
             if state in seen:
                 continue
-            if found := flaw(state):
+            if found := flaw_of(state):
                 return False, f"{found}, after {len(seen)} states"
             seen.add(state)
             queue.append(state)
-    if not any(state.gateways[1].promised and paid_before(state, END) for state in seen):
-        return False, "no successor ever accepts"
+    if not any(is_goal(state) for state in seen):
+        return False, "no run gets to the end"
     return True, f"holds in all {len(seen)} states"
 
 
+def search(without: str) -> tuple[bool, str]:
+    return explore(State(), lambda state: steps(state, without), flaw,
+                   lambda state: bool(state.gateways[1].promised and paid_before(state, END)))
+
+
+class Part(NamedTuple):
+    """One copy of a return."""
+    name: str
+    message: int
+    amount: int
+
+
+ORIGINAL = 5
+# A resend under another MsgId, a copy with another amount, and two more parts.
+PARTS = (Part("a", 1, 2), Part("a", 2, 2), Part("a", 3, 4), Part("b", 4, 2), Part("c", 5, 3))
+
+RETURN_WEAKENINGS = {
+    "name": "a return's id comes from its MsgId",
+    "open": "a claim counts only once it is paid",
+    "amount": "a claim covers any amount under its id",
+    "place": "a return is paid once its claim is sent, whoever gets the place",
+    "hearsay": "a return of an unknown payment is rejected with no cancel",
+}
+
+
+class Returns(NamedTuple):
+    """Gateways keep nothing, so all that is left of a lost one is what it has sent."""
+    is_credited: bool = False
+    claims: tuple[tuple[str, int], ...] = ()  # by place: an id and an amount
+    used: frozenset[tuple[str, int]] = frozenset()  # an id and what it has paid, which may be 0
+    sent: frozenset[tuple[str, int]] = frozenset()  # transfers, which may be ordered at any later time
+    told_rejected: frozenset[str] = frozenset()  # with no cancel
+
+
+def return_steps(state: Returns, without: str) -> Iterator[Returns]:
+    """A stale read shows a used id as unused, which only makes a part wait. So reads here are fresh."""
+    used = dict(state.used)
+    yield state._replace(is_credited=True)
+    for part in PARTS:
+        own = part.name + (str(part.message) if without == "name" else "")
+        claim = (own, part.amount)
+        if own in used:
+            continue
+        rest = frozenset(each for each in state.sent if each[0] != own)
+        # Rejected for any cause, declined, or cancelled by a later part that it holds up.
+        yield state._replace(used=state.used | {(own, 0)}, sent=rest)
+        if claim in state.sent:
+            yield state._replace(used=state.used | {claim}, sent=rest)
+        if not state.is_credited:
+            if without == "hearsay":
+                yield state._replace(told_rejected=state.told_rejected | {own})
+            continue
+        places = [at for at, each in enumerate(state.claims) if each == claim or (without == "amount" and each[0] == own)]
+        if not places:
+            yield state._replace(claims=(*state.claims, claim))
+            if without != "place":
+                continue
+        earlier = [each for each in state.claims[:min(places, default=None)] if each[0] != own]
+        paid = sum(used.get(name, 0) for name in {name for name, _ in earlier})
+        unsettled = 0 if without == "open" else sum(amount for name, amount in earlier if name not in used)
+        if paid + unsettled + part.amount <= ORIGINAL:
+            yield state._replace(sent=state.sent | {claim})
+
+
+def return_flaw(state: Returns) -> str | None:
+    paid = [name[0] for name, amount in state.used if amount]
+    if sum(amount for _, amount in state.used) > (ORIGINAL if state.is_credited else 0):
+        return "more is returned than was paid"
+    if len(paid) > len(set(paid)):
+        return "a return is paid twice"
+    return "a rejected return is paid" if state.told_rejected.intersection(paid) else None
+
+
+def search_returns(without: str) -> tuple[bool, str]:
+    return explore(Returns(), lambda state: return_steps(state, without), return_flaw,
+                   lambda state: sum(amount for _, amount in state.used) == ORIGINAL)
+
+
 def main() -> int:
-    is_sound, said = search("")
-    print("messages:", said, flush=True)
-    for name, meaning in WEAKENINGS.items():
-        holds, said = search(name)
-        print(f"messages, if {meaning}: {said}", flush=True)
-        is_sound &= not holds
+    is_sound = True
+    for title, run, weakenings in (("messages", search, WEAKENINGS), ("returns", search_returns, RETURN_WEAKENINGS)):
+        holds, said = run("")
+        print(f"{title}: {said}", flush=True)
+        is_sound &= holds
+        for name, meaning in weakenings.items():
+            holds, said = run(name)
+            print(f"{title}, if {meaning}: {said}", flush=True)
+            is_sound &= not holds
     return 0 if is_sound else 1
 
 

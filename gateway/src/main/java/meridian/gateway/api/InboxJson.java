@@ -37,6 +37,7 @@ final class InboxJson {
                 json.writeStringProperty("ticket", ticket.toString());
                 json.writeStringProperty("xml", new String(xml.array(), UTF_8));
             }
+            case Delivery.Told told -> writeTold(json, told, gateway);
             case Delivery.Ended(Fate fate, Pacs002.Entry status) -> {
                 json.writeStringProperty("type", SystemVerdict.TYPE);
                 writePayment(json, gateway, fate.payer(), fate.id(), fate.ref(), fate.amount(), fate.account());
@@ -54,6 +55,24 @@ final class InboxJson {
             }
         }
         json.writeEndObject();
+    }
+
+    private static void writeTold(JsonGenerator json, Delivery.Told told, Gateway gateway) {
+        json.writeStringProperty("type", told.kind().type());
+        Fate credit = told.credit();
+        if (credit == null) {
+            json.writeStringProperty("from", gateway.roster().nameOfBank(told.from()));
+            json.writeStringProperty("ref", told.ref().toString());
+        } else {
+            writePayment(json, gateway, told.from(), credit.id(), told.ref(), credit.amount(), credit.account());
+            json.writeStringProperty("status", credit.verdict().status());
+            json.writeNumberProperty("height", credit.height());
+            json.writeNumberProperty("index", credit.index());
+            json.writeStringProperty("salt", told.salt());
+        }
+        if (told.original() != null)
+            json.writeStringProperty("original_id", told.original().toString());
+        json.writeStringProperty("xml", new String(told.xml().array(), UTF_8));
     }
 
     private static void writePayment(

@@ -84,9 +84,7 @@ final class IsoRoutes {
                 + document.messages().stream()
                         .mapToInt(message -> message.transactions().size())
                         .sum();
-        if (call.rosterCheck() == Call.RosterCheck.NOT_MADE)
-            call.request()
-                    .chargeFor(count * BYTES_OF_A_TRANSACTION - call.request().body().length);
+        charge(call, count);
         // A BIC can change, so the founding roster will not do for one.
         boolean wasProven = call.gateway().hasProvenRoster();
         List<Payment> payments = translator.get().translate(document.messages());
@@ -127,6 +125,13 @@ final class IsoRoutes {
                     throw new UnavailableException(
                             "a debtor is at another bank, and this one cannot tell yet whether it has paid");
                 });
+    }
+
+    static void charge(Call call, int transactions) {
+        if (call.rosterCheck() == Call.RosterCheck.NOT_MADE)
+            call.request()
+                    .chargeFor(transactions * BYTES_OF_A_TRANSACTION
+                            - call.request().body().length);
     }
 
     /// A bank may have joined a moment ago, or an agent been registered.
@@ -171,7 +176,7 @@ final class IsoRoutes {
                 .toList();
     }
 
-    private static void count(Call call, List<Settlement> settlements, long startNanos) {
+    static void count(Call call, List<Settlement> settlements, long startNanos) {
         call.tenant()
                 .countAnswers(
                         settlements.size(),

@@ -5,24 +5,34 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import meridian.client.UnavailableException;
+import meridian.gateway.exchange.Courier;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.Ticket;
-import meridian.gateway.iso.Document.Unhandled;
+import meridian.gateway.iso.Element;
+import meridian.gateway.iso.Investigation;
+import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Posted;
+import meridian.gateway.iso.Return;
+import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
+import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Messages between banks: what a bank's own system sends, and its inbox.
 final class MessageRoutes {
@@ -30,6 +40,8 @@ final class MessageRoutes {
     private static final int MAX_PAGE = 2000;
     private static final int MAX_TRANSACTIONS = 5000;
 
+    /// Each return and each request for a status costs several reads of the ledger.
+    private static final int MAX_LOOKED_UP = 500;
     /// An exchange that has failed answers nobody.
     private static final Duration GRACE = Duration.ofSeconds(2);
 
@@ -45,24 +57,80 @@ final class MessageRoutes {
     private static CompletionStage<Response> send(Call call) {
         Posted posted =
                 Pacs008.readAndKeep(call.request().body(), call.request().header("Content-Type"), MAX_TRANSACTIONS);
-        List<Unhandled> others = posted.document().unhandled();
-        if (!posted.payments().isEmpty()) return pay(call, posted);
-        if (others.isEmpty()) throw new Invalid("malformed_message", "the document holds no ISO 20022 message");
-        for (Unhandled other : others) {
-            if (!other.type().startsWith(SystemVerdict.TYPE))
-                throw new Invalid(
-                        "unsupported_message",
-                        "this is a " + other.type() + ", and only a pacs.008 or a pacs.002 is taken");
-        }
-        return judge(
-                call,
-                posted.others().stream()
-                        .flatMap(other -> SystemVerdict.allIn(other.element()).stream())
-                        .toList());
+        return switch (posted.kind()) {
+            case PAYMENT, BANK_TRANSFER -> pay(call, posted.recast());
+            case RETURN -> giveBack(call, posted.recast());
+            case RECALL, RESOLUTION -> deliver(call, Investigation.of(posted));
+            case STATUS_REQUEST ->
+                report(
+                        call,
+                        allIn(
+                                posted,
+                                message -> StatusRequest.allIn(
+                                        message, call.tenant().name())));
+            case VERDICT -> judge(call, atMost(MAX_TRANSACTIONS, allIn(posted, SystemVerdict::allIn)));
+        };
+    }
+
+    private static <T> List<T> allIn(Posted posted, Function<Element, List<T>> reader) {
+        return posted.others().stream()
+                .flatMap(other -> reader.apply(other.message()).stream())
+                .toList();
+    }
+
+    private static <T> List<T> atMost(int most, List<T> transactions) {
+        if (transactions.size() <= most) return transactions;
+        throw new Invalid(413, "too_many_elements", "the document has over " + most + " transactions; split it");
+    }
+
+    private static CompletionStage<Response> giveBack(Call call, Posted posted) {
+        List<Return> returns = atMost(
+                MAX_LOOKED_UP, Return.allIn(posted, call.gateway().genesis().roster()));
+        List<byte[]> cuttings = posted.cuttings();
+        IsoRoutes.charge(call, returns.size());
+        Translator translator =
+                translator(call, known -> returns.stream().allMatch(each -> each.hasKnownAgents(known)));
+        Duration timeout = call.writeTimeout();
+        long startNanos = System.nanoTime();
+        var settling =
+                exchange(call).giveBack(IsoRoutes.settler(call), translator, returns, cuttings, call.await(), timeout);
+        return call.answer(inTime(settling, timeout), settlements -> {
+            IsoRoutes.count(call, settlements, startNanos);
+            return IsoRoutes.report(
+                    List.of(),
+                    IntStream.range(0, returns.size())
+                            .mapToObj(i -> returns.get(i).status(settlements.get(i))));
+        });
+    }
+
+    private static CompletionStage<Response> deliver(Call call, Investigation message) {
+        int bank = message.receiverFrom(call.gateway().bank(), translator(call, message::hasKnownAgents));
+        Duration timeout = call.writeTimeout();
+        return call.answer(inTime(exchange(call).deliver(bank, message, timeout), timeout), sent -> {
+            boolean isDelivered = sent.reach().isAtLeast(Courier.Reach.HANDED_OUT);
+            ObjectNode json = Json.object().put("status", isDelivered ? "delivered" : "pending");
+            if (!isDelivered) json.put("reason", sent.reach().name().toLowerCase(Locale.ROOT));
+            json.put("to", call.gateway().roster().nameOfBank(bank))
+                    .put("ref", sent.ref().toString());
+            return Response.json(isDelivered ? 200 : 202, json);
+        });
+    }
+
+    private static CompletionStage<Response> report(Call call, List<StatusRequest> requests) {
+        IsoRoutes.charge(call, atMost(MAX_LOOKED_UP, requests).size());
+        Exchange exchange = exchange(call);
+        Translator translator = translator(call, _ -> true);
+        Duration timeout = call.readTimeout();
+        List<CompletableFuture<Pacs002.Entry>> statuses = requests.stream()
+                .map(each -> exchange.statusOf(IsoRoutes.settler(call), translator, each, timeout))
+                .toList();
+        return call.answer(
+                inTime(CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new)), timeout),
+                _ -> IsoRoutes.report(List.of(), statuses.stream().map(CompletableFuture::join)));
     }
 
     private static CompletionStage<Response> pay(Call call, Posted posted) {
-        List<byte[]> cuttings = posted.cuttings();
+        List<byte[]> cuttings = atMost(MAX_TRANSACTIONS, posted.cuttings());
         Exchange exchange = exchange(call);
         return IsoRoutes.pay(call, posted.document(), call.tenant()::translatorByBank, payments -> {
             Duration timeout = call.writeTimeout();
@@ -71,8 +139,6 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> judge(Call call, List<SystemVerdict> verdicts) {
-        if (verdicts.size() > MAX_TRANSACTIONS)
-            throw new Invalid(413, "too_many_elements", "the document has too many verdicts; split it");
         Duration timeout = call.writeTimeout();
         return call.answer(inTime(exchange(call).judge(verdicts, timeout), timeout), statuses -> {
             if (statuses.stream().anyMatch(each -> each.id() != null))
@@ -131,6 +197,14 @@ final class MessageRoutes {
                                 : completedFuture(
                                         Response.json(202, Json.object().put("status", "PDNG"))),
                         call.request().thread());
+    }
+
+    /// A bank may have joined a moment ago, or an agent been registered.
+    private static Translator translator(Call call, Predicate<Translator> suffices) {
+        if (!call.gateway().hasProvenRoster()) call.requireCurrentRoster();
+        Translator translator = call.tenant().translatorByBank();
+        if (!suffices.test(translator)) call.requireCurrentRoster();
+        return translator;
     }
 
     private static Exchange exchange(Call call) {

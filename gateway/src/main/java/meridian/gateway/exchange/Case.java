@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.UUID;
 import meridian.client.post.Line;
-import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Identity;
+import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.Pacs002;
-import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 /// One offer at the payee's gateway, from its arrival until it has a [Fate].
 final class Case {
     private static final int MAX_LINES = 4;
-
-    /// About what its objects take beside the message.
-    private static final int OVERHEAD_BYTES = 2048;
 
     final Ticket ticket;
     final Message message;
@@ -71,7 +68,7 @@ final class Case {
         this.message = message;
         this.number = number;
         xml = offer.xml();
-        weight = xml.size() + OVERHEAD_BYTES;
+        weight = xml.size() + Room.OVERHEAD_BYTES;
         var transaction = message.transactions().getFirst();
         Identity identity = transaction.identity();
         amount = Translator.amountOf(transaction, genesis);
@@ -87,14 +84,15 @@ final class Case {
         MalformedException.require(
                 !identity.isNamed() || identity.id(genesis.roster()).equals(offer.id()),
                 "an offer has the id that its text gives");
+        MalformedException.require(Kind.of(message.version()) != Kind.RETURN, "a return is not offered");
+        if (needsNoVerdict()) code = "";
         payment = identity.hasUetr() ? offer.id() : derivedPayment(offer.id(), identity.isNamed() ? amount : ~payer);
     }
 
     /// @throws MalformedException unless it is what a payer's gateway sends
     static Case of(int payer, Note.Offer offer, Genesis genesis, long number) {
         try {
-            Document document = Pacs008.read(offer.xml().array(), "application/xml; charset=utf-8", 1);
-            return new Case(payer, offer, document.messages().getFirst(), genesis, number);
+            return new Case(payer, offer, Posted.ofLetter(offer.xml()).soleTransfer(), genesis, number);
         } catch (Invalid e) {
             throw new MalformedException(e.explanation());
         }
@@ -121,7 +119,12 @@ final class Case {
     }
 
     boolean isKnownToSystem() {
-        return wasHandedOut || (code != null && !isRefused);
+        return wasHandedOut || (code != null && !isRefused && !needsNoVerdict());
+    }
+
+    /// The gateway accepts a pacs.009 itself, and the bank's system hears of it only once it is paid.
+    boolean needsNoVerdict() {
+        return message.version().startsWith(Kind.BANK_TRANSFER.type());
     }
 
     /// Goes on where a copy that is overdue left off.

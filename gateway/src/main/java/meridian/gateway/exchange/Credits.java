@@ -2,13 +2,17 @@ package meridian.gateway.exchange;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.ProvenPage;
 import meridian.client.Reasons;
 import meridian.client.RestartedException;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.exchange.FateStore.Position;
 import meridian.gateway.iso.Seal;
@@ -30,6 +34,8 @@ final class Credits {
     /// Between two questions at the end of the feed, so that a busy bank asks for several blocks at once.
     private static final long PACE_NANOS = 10_000_000;
 
+    private record Waiter(long height, Runnable then) {}
+
     interface Listener {
         /// A credit was accepted if its reference says that this bank was asked. The time is that of its page.
         ///
@@ -47,6 +53,7 @@ final class Credits {
     private final Loop loop;
     private final FateStore store;
     private final Listener listener;
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
     private Position next = Position.START;
     private Position saved = Position.START;
     private long readMs;
@@ -67,6 +74,19 @@ final class Credits {
     /// Whether it has once reached the end of the feed.
     boolean hasCaughtUp() {
         return hasCaughtUp;
+    }
+
+    /// Completes once it has every credit up to this height, or fails with an [UnavailableException].
+    CompletableFuture<Void> onceRead(long height, Duration timeout) {
+        if (next.height() > height) return CompletableFuture.allOf();
+        var read = new CompletableFuture<Void>();
+        var waiter = new Waiter(height, () -> read.complete(null));
+        waiters.add(waiter);
+        loop.after(timeout, () -> {
+            if (waiters.remove(waiter))
+                read.completeExceptionally(new UnavailableException("the gateway is behind the bank's feed"));
+        });
+        return read;
     }
 
     /// It has every credit of a block from before this ledger time.
@@ -144,6 +164,9 @@ final class Credits {
         readMs = page.timeMs();
         hasCaughtUp |= page.reachesTheEnd();
         listener.advanced();
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (waiter.height < next.height() && waiters.remove(waiter)) waiter.then.run();
+        }
     }
 
     private static List<Fate> with(List<Fate> known, Fate added) {

@@ -1,6 +1,8 @@
 package meridian.gateway.exchange;
 
 import java.util.List;
+import java.util.UUID;
+import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.Pacs002;
 import meridian.protocol.operation.AccountId;
@@ -15,7 +17,20 @@ public sealed interface Delivery {
     record Offered(Ticket ticket, long amount, @Nullable AccountId account, String salt, Bytes xml)
             implements Delivery {}
 
-    /// The final outcome of one.
+    /// A message that needs no verdict.
+    ///
+    /// @param credit that it seals, or null if it moves nothing
+    /// @param original the id of the payment that its sender says it returns, or null
+    record Told(
+            Kind kind,
+            int from,
+            Ticket.Ref ref,
+            Bytes xml,
+            @Nullable Fate credit,
+            String salt,
+            @Nullable UUID original) implements Delivery {}
+
+    /// The final outcome of a payment.
     record Ended(Fate fate, Pacs002.Entry status) implements Delivery {
         /// Where the message itself is not at hand.
         static Ended of(Fate fate) {

@@ -72,11 +72,10 @@ final class Desk implements Credits.Listener {
     /// Those that are not admitted yet.
     private final Set<Case> held = new LinkedHashSet<>();
 
-    private final Map<Integer, Long> bytesByBank = new HashMap<>();
+    private final Room room = new Room(MAX_BYTES_OF_A_BANK, MAX_BYTES);
     private final Map<Integer, Inquiries> inquiries = new LinkedHashMap<>();
     private final Post post;
     private final long startedMs;
-    private long bytes;
     private long arrived;
 
     /// @param translator by the present directory and register. It may throw an [UnavailableException]
@@ -108,14 +107,13 @@ final class Desk implements Credits.Listener {
             answer(known);
             return;
         }
-        boolean isFull = bytes >= MAX_BYTES || bytesByBank.getOrDefault(line.bank(), 0L) >= MAX_BYTES_OF_A_BANK;
-        if (isFull || offer.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
+        if (room.isFull(line.bank()) || offer.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
         if (known != null) {
             made.succeed(known);
             forget(known);
         }
         made.madeOn(line);
-        charge(made, made.weight);
+        room.charge(line.bank(), made.weight);
         open.put(made.ticket.ref(), made);
         byId.computeIfAbsent(made.ticket.id(), _ -> new ArrayList<>(1)).add(made);
         byDeadline.add(made);
@@ -289,12 +287,12 @@ final class Desk implements Credits.Listener {
         // Another of the bank's gateways may have handed it out.
         if (!offer.isAdmitted && !offer.isKnownToSystem() && !fate.isCredit()) return;
         if (!fate.isCredit()) credits.remember(fate);
-        tray.add(new Delivery.Ended(fate, offer.status()));
+        if (fate.isCredit() || !offer.needsNoVerdict()) tray.add(new Delivery.Ended(fate, offer.status()));
     }
 
     /// Frees what only an offer needs that can still be accepted.
     private void putAway(Case offer) {
-        if (byDeadline.remove(offer)) charge(offer, -offer.weight);
+        if (byDeadline.remove(offer)) room.charge(offer.ticket.payer(), -offer.weight);
         offer.xml = new Bytes(new byte[0]);
         offer.lines.clear();
         held.remove(offer);
@@ -310,10 +308,5 @@ final class Desk implements Credits.Listener {
     private void forget(Case overdue) {
         close(overdue);
         names.forget(overdue);
-    }
-
-    private void charge(Case offer, long weight) {
-        bytes += weight;
-        bytesByBank.merge(offer.ticket.payer(), weight, Long::sum);
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Status;
@@ -22,13 +23,18 @@ import meridian.client.post.Post;
 import meridian.gateway.iso.Asking;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Investigation;
+import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Return;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settled;
+import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.operation.AccountId;
@@ -54,6 +60,10 @@ public final class Exchange {
     private final Tray tray;
     private final Desk desk;
     private final Verdicts verdicts;
+    private final Courier courier;
+    private final Notices notices;
+    private final Originals originals;
+    private final Returns returns;
 
     /// Makes one that does nothing until [#start].
     ///
@@ -74,6 +84,10 @@ public final class Exchange {
         desk = new Desk(gateway, loop, store, translator, tray, post);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         verdicts = new Verdicts(gateway, loop, desk);
+        courier = new Courier(gateway, loop, post, keys);
+        notices = new Notices(gateway, post, desk.credits(), tray);
+        originals = new Originals(gateway, loop, desk.credits());
+        returns = new Returns(gateway, loop, originals, courier);
     }
 
     public void start() {
@@ -105,9 +119,32 @@ public final class Exchange {
         return settler.askAndSettle(instructions, asked, await, longest, patience)
                 // The timer must not keep the request alive.
                 .whenComplete((_, _) -> patience.cancel(false))
+                .thenCompose(settlements -> asked.tellOf(settlements, settler))
                 .thenApply(settlements -> new Settled(
                         settlements,
                         i -> asked.verdictBehind(i, settlements.get(i).answer())));
+    }
+
+    /// Pays returns. It answers by the timeout, and goes on with what is open for a while.
+    public CompletableFuture<List<Settlement>> giveBack(
+            Settler settler,
+            Translator translator,
+            List<Return> sent,
+            List<byte[]> cuttings,
+            Await await,
+            Duration timeout) {
+        return returns.pay(settler, translator, sent, cuttings, await, timeout);
+    }
+
+    /// Takes a message that moves nothing to another bank's inbox.
+    public CompletableFuture<Courier.Sent> deliver(int bank, Investigation message, Duration timeout) {
+        return courier.deliver(bank, message.xml(), timeout);
+    }
+
+    /// It fails as a [Gateway]'s read does.
+    public CompletableFuture<Pacs002.Entry> statusOf(
+            Settler settler, Translator translator, StatusRequest request, Duration timeout) {
+        return originals.statusOf(request, settler, translator.bankOf(request.asked()), timeout);
     }
 
     /// Waits for messages to this bank.
@@ -135,6 +172,8 @@ public final class Exchange {
                 case Note.Answer(SignedVerdict verdict) -> offers.answered(line.bank(), verdict);
                 case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
                 case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
+                case Note.Notice notice -> notices.arrived(line, notice);
+                case Note.Noted noted -> courier.noted(line.bank(), noted);
             }
         } catch (MalformedException _) {
             // Its sender takes that for silence, and the other letters of its frame are still read.
@@ -155,10 +194,13 @@ public final class Exchange {
         private final List<byte[]> cuttings;
         private final Map<Integer, Ticket.Ref> refs = new ConcurrentHashMap<>();
         private final Map<Integer, SignedVerdict> said = new ConcurrentHashMap<>();
+        /// Otherwise the payee's system gets a message once it is paid.
+        private final boolean isShownFirst;
 
         Asked(List<Payment> payments, List<byte[]> cuttings) {
             this.payments = payments;
             this.cuttings = cuttings;
+            isShownFirst = Kind.of(payments.getFirst().message().version()) == Kind.PAYMENT;
         }
 
         @Override
@@ -191,11 +233,30 @@ public final class Exchange {
         }
 
         @Override
-        public void settled(int position, Answer answer) {
+        public void settled(int position, Settlement settlement) {
+            Answer answer = settlement.answer();
+            if (!isShownFirst) {
+                var _ = tellOf(position, settlement);
+            }
             Ticket.Ref ref = refs.get(position);
             int payee = payments.get(position).payeeBank();
             if (ref == null || !answer.status().isCertified() || answer.isApplied()) return;
             loop.post(() -> post.tell(payee, Note.unpaid(ref, answer.height(), answer.index())));
+        }
+
+        private CompletableFuture<?> tellOf(int position, Settlement settlement) {
+            Payment payment = payments.get(position);
+            return courier.tellOf(
+                    settlement, payment.transaction().content(), payment.payeeBank(), null, cuttings.get(position));
+        }
+
+        /// A resend tells again, since the gateway that paid may have been lost.
+        CompletableFuture<List<Settlement>> tellOf(List<Settlement> settlements, Settler settler) {
+            if (isShownFirst) return completedFuture(settlements);
+            return CompletableFuture.allOf(IntStream.range(0, payments.size())
+                            .mapToObj(i -> tellOf(i, settlements.get(i)))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenApplyAsync(_ -> settlements, settler.executor());
         }
 
         /// In Base64. Empty unless this request heard one that fits the answer: another gateway may have heard

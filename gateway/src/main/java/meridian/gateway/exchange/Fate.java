@@ -1,6 +1,10 @@
 package meridian.gateway.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.UUID;
+import meridian.gateway.iso.Original;
+import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// What is proven to have become of one bank's id, as far as the payee is concerned.
 ///
 /// @param account that was credited, or null
+/// @param debited the number of the payer's account, or 0 if none was
 /// @param isSealed whether it comes from a message, and not from a bare transfer
 /// @param height of the operation that used the id
 public record Fate(
@@ -22,6 +27,7 @@ public record Fate(
         long amount,
         Verdict verdict,
         @Nullable AccountId account,
+        long debited,
         boolean isSealed,
         long height,
         int index)
@@ -37,17 +43,26 @@ public record Fate(
                 credit.amount(),
                 Verdict.PAID,
                 credit.account(),
+                credit.counterparty().number(),
                 Seal.keyIdOf(credit.reference()).isPresent(),
                 credit.height(),
                 credit.index());
     }
 
     static Fate unpaid(Ticket ticket, long amount, Verdict verdict, long height, int index) {
-        return new Fate(ticket.payer(), ticket.id(), ticket.ref(), amount, verdict, null, true, height, index);
+        return new Fate(ticket.payer(), ticket.id(), ticket.ref(), amount, verdict, null, 0, true, height, index);
     }
 
     public boolean isCredit() {
         return account != null;
+    }
+
+    Return.Credit credit() {
+        return new Return.Credit(id, new AccountId(payer, debited), requireNonNull(account), amount);
+    }
+
+    Original.Place place() {
+        return new Original.Place(height, index);
     }
 
     static Fate read(Reader in) {
@@ -58,6 +73,7 @@ public record Fate(
                 in.u64(),
                 new Verdict(in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES)),
                 in.optional(key -> AccountId.ofKey(key.i64())),
+                in.u64(),
                 in.bool(),
                 in.u64(),
                 in.u32());
@@ -68,6 +84,6 @@ public record Fate(
         Ticket.writeId(out.u16(payer), id).put(ref).u64(amount);
         out.text(verdict.status()).text(verdict.code()).text(verdict.detail()).bool(account != null);
         if (account != null) out.i64(account.key());
-        out.bool(isSealed).u64(height).u32(index);
+        out.u64(debited).bool(isSealed).u64(height).u32(index);
     }
 }

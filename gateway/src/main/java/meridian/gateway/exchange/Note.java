@@ -2,11 +2,14 @@ package meridian.gateway.exchange;
 
 import java.util.UUID;
 import meridian.gateway.iso.Seal;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// What one bank's gateway says to another's in a letter. Each may arrive more than once.
 sealed interface Note extends Writable {
@@ -14,7 +17,9 @@ sealed interface Note extends Writable {
             .with(1, Offer.class, Offer::read)
             .with(2, Answer.class, in -> new Answer(SignedVerdict.read(in)))
             .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()))
-            .with(4, Inquiry.class, in -> new Inquiry(Ticket.read(in)));
+            .with(4, Inquiry.class, in -> new Inquiry(Ticket.read(in)))
+            .with(5, Notice.class, in -> new Notice(in.optional(Paid::read), new Bytes(in.bytes(in.remaining()))))
+            .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values())));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml) implements Note {
@@ -58,6 +63,51 @@ sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             out.put(ticket);
+        }
+    }
+
+    /// A message that needs no verdict: see [Courier].
+    ///
+    /// @param paid null if it moves nothing
+    record Notice(@Nullable Paid paid, Bytes xml) implements Note {
+        Ticket.Ref ref(int sender) {
+            Hash hash = Sha256.of("notice-ref/1", out -> out.u16(sender).put(this));
+            return new Ticket.Ref(hash.a(), hash.b());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.bool(paid != null);
+            if (paid != null) out.put(paid);
+            out.put(xml);
+        }
+    }
+
+    /// What the receiver of a [Notice] needs to find its credit.
+    ///
+    /// @param original the id of the payment that it returns, or null
+    record Paid(UUID id, int keyId, Bytes salt, @Nullable UUID original) implements Writable {
+        static Paid read(Reader in) {
+            return new Paid(
+                    Ticket.readId(in),
+                    in.u16() << Short.SIZE | in.u16(),
+                    new Bytes(in.raw(Seal.SALT_BYTES)),
+                    in.optional(Ticket::readId));
+        }
+
+        @Override
+        public void write(Writer out) {
+            Ticket.writeId(out, id).u16(keyId >>> Short.SIZE).u16(keyId & 0xFFFF);
+            out.raw(salt.array()).bool(original != null);
+            if (original != null) Ticket.writeId(out, original);
+        }
+    }
+
+    /// How far a [Notice] has come at one of the receiver's gateways.
+    record Noted(Ticket.Ref ref, Courier.Reach reach) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.put(ref).u8(reach.ordinal());
         }
     }
 

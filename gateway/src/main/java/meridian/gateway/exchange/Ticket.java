@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.UUID;
 import meridian.gateway.iso.Seal;
@@ -75,7 +76,7 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
 
     /// Enough of its seal to write and read the reason of a cancel.
     Seal unsalted() {
-        return new Seal(seal, "");
+        return new Seal(seal, "", ByteBuffer.wrap(voucher.array()).getInt());
     }
 
     static UUID readId(Reader in) {

@@ -15,7 +15,7 @@ import meridian.protocol.port.Loop;
 
 /// What waits for the bank's system, and the polls that wait for it. An answer to a poll can be lost, so an offer is
 /// handed
-/// out again until it has a verdict, and an outcome a few times unless its page is acknowledged. It belongs to the
+/// out again until it has a verdict, and anything else a few times unless its page is acknowledged. It belongs to the
 /// exchange's loop.
 public final class Tray {
     private static final long OFFER_PAUSE_NANOS = 1_000_000_000;
@@ -36,14 +36,16 @@ public final class Tray {
         final Delivery delivery;
         final long number;
         final Runnable onHandedOut;
+        final Runnable onGone;
         long dueNanos;
         int handings;
 
-        Slot(Ticket.Ref ref, Delivery delivery, long number, Runnable onHandedOut) {
+        Slot(Ticket.Ref ref, Delivery delivery, long number, Runnable onHandedOut, Runnable onGone) {
             this.ref = ref;
             this.delivery = delivery;
             this.number = number;
             this.onHandedOut = onHandedOut;
+            this.onGone = onGone;
         }
     }
 
@@ -53,9 +55,9 @@ public final class Tray {
         final NavigableSet<Slot> byDue = new TreeSet<>(
                 Comparator.<Slot>comparingLong(slot -> slot.dueNanos).thenComparingLong(slot -> slot.number));
 
-        void add(Ticket.Ref ref, Delivery delivery, Runnable onHandedOut) {
+        void add(Ticket.Ref ref, Delivery delivery, Runnable onHandedOut, Runnable onGone) {
             remove(ref);
-            var slot = new Slot(ref, delivery, added++, onHandedOut);
+            var slot = new Slot(ref, delivery, added++, onHandedOut, onGone);
             slot.dueNanos = now();
             byRef.put(ref, slot);
             byDue.add(slot);
@@ -66,7 +68,9 @@ public final class Tray {
 
         void remove(Ticket.Ref ref) {
             Slot slot = byRef.remove(ref);
-            if (slot != null) byDue.remove(slot);
+            if (slot == null) return;
+            byDue.remove(slot);
+            slot.onGone.run();
         }
 
         boolean hasDue() {
@@ -86,6 +90,7 @@ public final class Tray {
     private final long originNanos;
     private final Pile offers = new Pile();
     private final Pile outcomes = new Pile();
+    private final Pile notices = new Pile();
     private final ArrayDeque<Poll> polls = new ArrayDeque<>();
     private final SequencedMap<Long, List<Slot>> pages = new LinkedHashMap<>();
     private long added;
@@ -100,7 +105,11 @@ public final class Tray {
     }
 
     void add(Delivery.Offered offer, Runnable onHandedOut) {
-        offers.add(offer.ticket().ref(), offer, onHandedOut);
+        offers.add(offer.ticket().ref(), offer, onHandedOut, () -> {});
+    }
+
+    void add(Ticket.Ref ref, Delivery.Told notice, Runnable onHandedOut, Runnable onTaken) {
+        notices.add(ref, notice, onHandedOut, onTaken);
     }
 
     void withdraw(Ticket.Ref offer) {
@@ -108,7 +117,7 @@ public final class Tray {
     }
 
     void add(Delivery.Ended outcome) {
-        outcomes.add(outcome.fate().ref(), outcome, () -> {});
+        outcomes.add(outcome.fate().ref(), outcome, () -> {}, () -> {});
         if (outcomes.byRef.size() > MAX_OUTCOMES)
             outcomes.remove(outcomes.byRef.firstEntry().getKey());
     }
@@ -123,7 +132,8 @@ public final class Tray {
 
     CompletableFuture<Page> poll(long ack, int limit, Duration timeout) {
         for (Slot slot : Objects.requireNonNullElse(pages.remove(ack), List.<Slot>of())) {
-            if (slot.equals(outcomes.byRef.get(slot.ref))) outcomes.remove(slot.ref);
+            Pile pile = slot.delivery instanceof Delivery.Told ? notices : outcomes;
+            if (slot.equals(pile.byRef.get(slot.ref))) pile.remove(slot.ref);
         }
         var poll = new Poll(limit, now() + timeout.toNanos(), new CompletableFuture<>());
         polls.add(poll);
@@ -143,7 +153,8 @@ public final class Tray {
     /// The newest poll comes first, since an old one is likelier to have lost its caller.
     private void serve() {
         isServingPlanned = false;
-        while (!polls.isEmpty() && (offers.hasDue() || outcomes.hasDue())) answer(polls.removeLast());
+        while (!polls.isEmpty() && (offers.hasDue() || notices.hasDue() || outcomes.hasDue()))
+            answer(polls.removeLast());
     }
 
     private void answer(Poll poll) {
@@ -157,13 +168,18 @@ public final class Tray {
                 bytes += offer.xml().size();
         }
         var handed = new ArrayList<Slot>();
-        while (outcomes.hasDue() && messages.size() < poll.limit) {
-            Slot slot = outcomes.byDue.first();
-            if (slot.handings < OUTCOME_PAUSES.size())
-                outcomes.postpone(slot, OUTCOME_PAUSES.get(slot.handings++).toNanos());
-            else outcomes.remove(slot.ref);
-            messages.add(slot.delivery);
-            handed.add(slot);
+        for (Pile pile : List.of(notices, outcomes)) {
+            for (int bytes = 0; pile.hasDue() && messages.size() < poll.limit && bytes < MAX_PAGE_BYTES; ) {
+                Slot slot = pile.byDue.first();
+                slot.onHandedOut.run();
+                if (slot.handings < OUTCOME_PAUSES.size())
+                    pile.postpone(slot, OUTCOME_PAUSES.get(slot.handings++).toNanos());
+                else pile.remove(slot.ref);
+                messages.add(slot.delivery);
+                handed.add(slot);
+                if (slot.delivery instanceof Delivery.Told notice)
+                    bytes += notice.xml().size();
+            }
         }
         long ack = nextAck++;
         if (!handed.isEmpty()) pages.put(ack, handed);

@@ -3,6 +3,7 @@ package meridian.gateway.exchange;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
@@ -92,7 +93,10 @@ final class Vouchers {
                         .u64(deadlineMs)
                         .put(seal));
         Hash mark = keys.vouchFor(seal, terms);
-        return mark == null ? null : new Bytes(Arrays.copyOf(mark.encoded(), BYTES));
+        if (mark == null) return null;
+        return new Bytes(ByteBuffer.wrap(Arrays.copyOf(mark.encoded(), BYTES))
+                .putInt(keys.maskOf(seal))
+                .array());
     }
 
     private TokenBucket bucket(int perSecond) {

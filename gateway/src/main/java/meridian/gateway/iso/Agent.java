@@ -38,6 +38,11 @@ public record Agent(String bic, String system, String memberId, String otherSche
         }
     }
 
+    /// Whether it has no identifier.
+    boolean isEmpty() {
+        return bic.isEmpty() && members().stream().allMatch(this::addsNothingBy);
+    }
+
     /// Its identifiers other than the BIC.
     public List<Member> members() {
         var member = new Member(system, memberId);

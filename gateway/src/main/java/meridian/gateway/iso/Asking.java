@@ -1,10 +1,16 @@
 package meridian.gateway.iso;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.concurrent.CompletableFuture;
-import meridian.client.Answer;
 
 /// How a [Settler] asks the payee's bank before it pays.
 public interface Asking {
+    /// For what a bank cannot refuse. Its feed still tells it that a message belongs to the credit.
+    Asking NOBODY = (_, pay, _) -> completedFuture(new Decision.Accepted(
+            pay, requireNonNull(pay.instruction().to()), pay.instruction().deadlineMs()));
+
     /// Completes by the transaction's deadline on the ledger's clock, with what to do in place of paying unasked: see
     /// [Decision.Accepted] and
     /// [Decision.Refused].
@@ -13,5 +19,5 @@ public interface Asking {
     CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal);
 
     /// What became of one that it may have asked about.
-    void settled(int position, Answer answer);
+    default void settled(int position, Settlement settlement) {}
 }

@@ -92,8 +92,7 @@ final class Attempt {
                         .stream()
                         .map(sharingId -> askAndWrite(sharingId.getFirst(), asking)
                                 .thenCompose(_ -> conclude(sharingId))
-                                .thenRun(() -> asking.settled(
-                                        sharingId.getFirst(), settlements[sharingId.getFirst()].answer())))
+                                .thenRun(() -> asking.settled(sharingId.getFirst(), settlements[sharingId.getFirst()])))
                         .toArray(CompletableFuture<?>[]::new)))
                 .thenCombine(looking, (_, _) -> Arrays.asList(settlements));
     }

@@ -9,6 +9,12 @@ import javax.xml.namespace.QName;
 ///
 /// @param content texts and elements, in order
 public record Element(String namespace, String name, Map<QName, String> attributes, List<Object> content) {
+    private static final int MAX_ID_LENGTH = 35;
+
+    static Element of(String name, Object... content) {
+        return new Element("", name, Map.of(), List.of(content));
+    }
+
     public List<Element> children() {
         var children = new ArrayList<Element>();
         for (Object part : content) {
@@ -43,6 +49,19 @@ public record Element(String namespace, String name, Map<QName, String> attribut
             if (part instanceof String piece) text.append(piece);
         }
         return text.toString().strip();
+    }
+
+    /// The same for an identifier.
+    String id(String... path) {
+        String text = text(path);
+        if (text.codePointCount(0, text.length()) <= MAX_ID_LENGTH
+                && text.chars().noneMatch(Character::isISOControl)) return text;
+        throw Pacs008.malformed(
+                null, String.join("/", path) + " is longer than 35 characters, or has a control character");
+    }
+
+    Element named(String other) {
+        return new Element(namespace, other, attributes, content);
     }
 
     Element holding(List<?> other) {

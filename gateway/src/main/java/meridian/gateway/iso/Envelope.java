@@ -66,7 +66,8 @@ final class Envelope {
         if (name.equals("AppHdr")) {
             readBusinessHeader();
         } else if (!type.startsWith(NAME)) {
-            if (xml instanceof Recorder recorder) keptOthers.add(new Posted.Other(type, recorder.keep()));
+            if (xml instanceof Recorder recorder)
+                keptOthers.add(new Posted.Other(type, recorder.keep(), isPossibleDuplicate));
             note(type, skip(1));
         } else if (name.equals("FIToFICstmrCdtTrf")) {
             if (xml instanceof Recorder recorder) keptPayments.add(recorder.keep());

@@ -112,7 +112,12 @@ public record Identity(
     }
 
     private String transactionId() {
-        String written = Content.normalised(identifiers.substring(identifiers.lastIndexOf('\n') + 1));
+        return nameIn(identifiers.substring(identifiers.lastIndexOf('\n') + 1));
+    }
+
+    /// Empty if the text only fills the place of a name.
+    static String nameIn(String text) {
+        String written = Content.normalised(text);
         return written.equals(NOT_PROVIDED) ? "" : written;
     }
 

@@ -28,6 +28,19 @@ final class Ids {
         return derived(Hash.at(Sha256.digest().digest(out.u32(place).toBytes()), 0));
     }
 
+    /// The id of a return. It has a name or a message's id, and the other is empty.
+    static UUID ofReturn(String original, String name, String messageId) {
+        return derived(
+                Sha256.of("pacs.004-id/1", out -> out.text(original).text(name).text(messageId)));
+    }
+
+    /// One of the row of ids that [Claims] use, from 1.
+    static UUID ofClaim(int payer, UUID original, int place) {
+        return derived(Sha256.of(
+                "pacs.004-claim/1",
+                out -> out.u16(payer).text(original.toString()).u32(place)));
+    }
+
     static UUID derived(Hash hash) {
         // Version 8, so that it can never equal a UETR, which is version 4.
         return new UUID((hash.a() & ~0xF000L) | 0x8000L, (hash.b() & ~(1L << 62)) | Long.MIN_VALUE);

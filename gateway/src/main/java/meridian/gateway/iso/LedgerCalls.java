@@ -168,7 +168,11 @@ final class LedgerCalls {
 
     /// Empty if the id is unused. It waits for an open one's outcome, and fails with [StillOpen] if none comes.
     CompletableFuture<Optional<Stored>> stored(UUID id) {
-        return gateway.withOwnFloor().lookup(id, ANY_HEIGHT, timeLeft()).thenCompose(found -> {
+        return storedBy(id, ANY_HEIGHT);
+    }
+
+    CompletableFuture<Optional<Stored>> storedBy(UUID id, long minHeight) {
+        return gateway.withOwnFloor().lookup(id, minHeight, timeLeft()).thenCompose(found -> {
             Answer owner = found.answer();
             if (owner == null) return completedFuture(Optional.empty());
             if (owner.status().isCertified()) {
@@ -199,6 +203,14 @@ final class LedgerCalls {
 
     private static <T> List<List<T>> windowsOf(List<T> all) {
         return all.stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList();
+    }
+
+    long provenMs() {
+        return gateway.agents().timeMillis();
+    }
+
+    void requireTimeLeft() {
+        if (timeLeft().isZero()) throw new StillOpen(Answer.uncertified(Status.PENDING, Reasons.TIMEOUT));
     }
 
     private Duration timeLeft() {

@@ -153,7 +153,9 @@ final class MessageReader {
         BigDecimal amount = decimal(Field.AMOUNT);
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
         boolean hasUetr = !references.uetr().isEmpty();
-        String identifiers = hasUetr && references.transaction().isEmpty() ? "" : identifiers(references);
+        String identifiers = hasUetr && references.transaction().isEmpty()
+                ? ""
+                : identifiers(required(Field.MESSAGE_ID), references);
         Route route = terms.take(this::text);
         var identity = new Identity(
                 hasUetr ? uetr(references.uetr()) : null,
@@ -241,12 +243,8 @@ final class MessageReader {
         return date.substring(0, Math.min(date.length(), DATE_LENGTH));
     }
 
-    private String identifiers(References references) {
-        return Stream.of(
-                        required(Field.MESSAGE_ID),
-                        references.instruction(),
-                        references.endToEnd(),
-                        references.transaction())
+    static String identifiers(String messageId, References references) {
+        return Stream.of(messageId, references.instruction(), references.endToEnd(), references.transaction())
                 // A system on the way may have changed how an accent or a space is encoded.
                 .map(text -> Normalizer.normalize(text, Normalizer.Form.NFKC))
                 .collect(joining("\n"));

@@ -51,6 +51,16 @@ public enum Obstacle {
     PAYEE_BANK_SUSPENDED(18, "AG11", false),
     /// The gateway that offered it was lost, and the payee's bank asked after the deadline.
     NOT_PAID_IN_TIME(19, "TM01", false),
+    /// This bank has not been credited the payment that it would return.
+    NOT_CREDITED(20, "NOOR", false),
+    /// With the earlier returns of its payment, it is more than that.
+    ABOVE_ORIGINAL(21, "AM09", false),
+    TOO_MANY_RETURNS(22, "AM18", false),
+    /// A return names another bank than the one that paid.
+    NOT_THE_PAYING_BANK(23, "AGNT", false),
+    NOT_THE_PAYING_ACCOUNT(24, "AC03", false),
+    /// Several banks have paid under the id that a return quotes, and it names none of them.
+    AMBIGUOUS_ORIGINAL(0, "", false),
     /// Too much waits for verdicts already, of that bank or in all.
     TOO_MANY_OFFERS(0, "", false);
 

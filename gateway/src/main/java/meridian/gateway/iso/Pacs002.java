@@ -44,14 +44,18 @@ public final class Pacs002 {
             String payeeVerdict) {
         /// For the payer's bank.
         static Entry of(Payment payment, Settlement settlement, String payeeVerdict) {
+            return of(payment.message(), payment.transaction().references(), settlement, payeeVerdict);
+        }
+
+        static Entry of(Message message, References references, Settlement settlement, String payeeVerdict) {
             Answer answer = settlement.answer();
             Verdict verdict = Verdict.of(answer);
             boolean isCertified = answer.status().isCertified();
             return new Entry(
                     settlement.id(),
-                    payment.message().id(),
-                    payment.message().version(),
-                    payment.transaction().references(),
+                    message.id(),
+                    message.version(),
+                    references,
                     verdict,
                     List.of(
                             verdict.detail().equals(Settlement.CONTENT_NOT_COMPARED) ? ONLY_STORED_FIELDS : "",

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// Finds every pacs.008 in a document, whatever its version and envelope, in one streaming pass.
 public final class Pacs008 {
     private static final String MALFORMED = "malformed_message";
+    static final String IN_UTF_8 = "application/xml; charset=utf-8";
     static final String NAME = "pacs.008";
     private static final Pattern MESSAGE_TYPE = Pattern.compile("[a-z]{4}\\.[0-9]{3}\\.[0-9]{3}\\.[0-9]{2}");
     private static final Pattern CHARSET =
@@ -39,7 +40,7 @@ public final class Pacs008 {
         return paymentsOf(read(body, contentType, maxTransactions, false));
     }
 
-    private static Posted read(byte[] body, @Nullable String contentType, int maxTransactions, boolean keeps) {
+    static Posted read(byte[] body, @Nullable String contentType, int maxTransactions, boolean keeps) {
         Matcher charset = CHARSET.matcher(Objects.requireNonNullElse(contentType, ""));
         return read(
                 new ByteArrayInputStream(body), charset.find() ? charset.group(1) : null, body, maxTransactions, keeps);
@@ -68,6 +69,23 @@ public final class Pacs008 {
     /// The same for a document that need hold no pacs.008, and whose messages are wanted whole.
     public static Posted readAndKeep(byte[] body, @Nullable String contentType, int maxTransactions) {
         return read(body, contentType, maxTransactions, true);
+    }
+
+    /// Reads what [Recast] has written.
+    static Message readRecast(byte[] document, boolean isFlagged) {
+        try {
+            var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(new ByteArrayInputStream(document));
+            try {
+                xml.nextTag();
+                xml.nextTag();
+                return new MessageReader(xml, Integer.MAX_VALUE, isFlagged).read();
+            } finally {
+                xml.close();
+            }
+        } catch (XMLStreamException e) {
+            throw malformed(
+                    null, String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        }
     }
 
     private static Document paymentsOf(Posted posted) {

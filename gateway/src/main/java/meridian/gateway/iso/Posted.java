@@ -5,49 +5,111 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.wire.Bytes;
 
 /// A document whose messages may be of any type, each kept whole.
 ///
-/// @param payments one for each of the document's pacs.008, which may be none
+/// @param payments one for each of the document's messages, which may be none
 /// @param others one for each that its namespace or its name shows to be of another type
 public record Posted(Document document, List<Element> payments, List<Other> others) {
+    static final String MIXED = "mixed_messages";
     /// So that it fits in a letter.
     private static final int MAX_CUTTING_BYTES = 200 << 10;
 
     private static final int MAX_BYTES_IN_ALL = 24 << 20;
-    private static final Set<String> TOTALS = Set.of("CtrlSum", "TtlIntrBkSttlmAmt");
+    private static final Set<String> TOTALS = Set.of("CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt");
 
     /// A message that is no pacs.008.
     ///
     /// @param type such as `pacs.002.001.10`, or `pacs.002` if it states no version
     /// @param element the message, or the `Document` around it
-    public record Other(String type, Element element) {}
+    /// @param isFlagged whether its business header calls it a duplicate, or a possible one
+    public record Other(String type, Element element, boolean isFlagged) {
+        Kind kind() {
+            return Kind.of(type);
+        }
 
-    /// For each transaction, a pacs.008 in UTF-8 with it alone and with the same [Content]. Its payee's bank thus sees
-    /// no
-    /// other's customers.
+        /// Without any `Document` around it.
+        ///
+        /// @throws Invalid unless the element is or holds one message of its type
+        public Element message() {
+            String root = kind().root;
+            List<Element> found = element.name().equals(root) ? List.of(element) : element.at(root);
+            if (found.size() == 1) return found.getFirst();
+            throw Pacs008.malformed(null, "a " + type + " holds one " + root);
+        }
+    }
+
+    /// Reads what another bank's gateway has sent.
+    ///
+    /// @throws Invalid naming the cause
+    public static Posted ofLetter(Bytes xml) {
+        Posted passed = Pacs008.read(xml.array(), Pacs008.IN_UTF_8, 1, false);
+        return passed.document.messages().isEmpty() ? Pacs008.readAndKeep(xml.array(), Pacs008.IN_UTF_8, 1) : passed;
+    }
+
+    /// Of all its messages. Beside a pacs.008 any others are reported as not handled.
+    ///
+    /// @throws Invalid if they have none, or several
+    public Kind kind() {
+        if (!document.messages().isEmpty()) return Kind.PAYMENT;
+        List<Kind> kinds = document.unhandled().stream()
+                .map(each -> Kind.of(each.type()))
+                .distinct()
+                .toList();
+        if (others.isEmpty()) throw Pacs008.malformed(null, "the document holds no ISO 20022 message");
+        if (kinds.size() > 1) throw new Invalid(MIXED, "send each type of message in a request of its own");
+        return kinds.getFirst();
+    }
+
+    /// With its pacs.009 or pacs.004 as its payments: see [Recast].
+    public Posted recast() {
+        if (!document.messages().isEmpty()) return this;
+        return new Posted(
+                new Document(others.stream().map(Recast::read).toList(), List.of()),
+                others.stream().map(Other::message).toList(),
+                List.of());
+    }
+
+    /// Of a letter that moves money.
+    ///
+    /// @throws Invalid unless it has one transaction
+    public Message soleTransfer() {
+        Message message = recast().document.messages().getFirst();
+        if (message.transactions().size() > 1) throw Pacs008.tooMany();
+        return message;
+    }
+
+    /// For each transaction, its message in UTF-8 with it alone and with the same [Content]. Its payee's bank thus sees
+    /// no other's customers.
     ///
     /// @throws Invalid if they are too large
     public List<byte[]> cuttings() {
         var cuttings = new ArrayList<byte[]>();
         long bytes = 0;
         for (int i = 0; i < payments.size(); i++) {
+            Kind kind = Kind.of(document.messages().get(i).version());
             Element message = payments.get(i);
-            List<Element> transactions = message.at("CdtTrfTxInf");
+            List<Element> transactions = message.at(kind.transaction());
             Element header = message.at("GrpHdr").getFirst();
+            List<Element> shared = transactions.size() == 1 ? List.of() : sharedBy(message);
             for (Element transaction : transactions) {
-                List<Element> parts =
-                        transactions.size() == 1 ? message.children() : List.of(forOne(header), transaction);
-                byte[] cutting = write(document.messages().get(i).version(), header.namespace(), parts);
-                bytes += cutting.length;
-                if (cutting.length > MAX_CUTTING_BYTES)
-                    throw new Invalid(413, "too_large", "a transaction with its header may have 200 KiB");
+                List<Element> parts = shared.isEmpty()
+                        ? message.children()
+                        : Stream.concat(shared.stream(), Stream.of(transaction)).toList();
+                cuttings.add(letterSized(write(document.messages().get(i).version(), header.namespace(), kind, parts)));
+                bytes += cuttings.getLast().length;
                 if (bytes > MAX_BYTES_IN_ALL) throw Pacs008.tooMany();
-                cuttings.add(cutting);
             }
         }
         return cuttings;
+    }
+
+    private static List<Element> sharedBy(Element message) {
+        return Stream.concat(message.at("GrpHdr").stream().map(Posted::forOne), message.at("OrgnlGrpInf").stream())
+                .toList();
     }
 
     private static Element forOne(Element header) {
@@ -57,10 +119,15 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
                 .toList());
     }
 
-    private static byte[] write(String version, String namespace, List<Element> parts) {
+    static byte[] letterSized(byte[] xml) {
+        if (xml.length <= MAX_CUTTING_BYTES) return xml;
+        throw new Invalid(413, "too_large", "a transaction with its header may have 200 KiB");
+    }
+
+    static byte[] write(String version, String namespace, Kind kind, List<Element> parts) {
         var bytes = new ByteArrayOutputStream(2048);
         try {
-            XmlOutput xml = XmlOutput.inNamespace(bytes, namespace).open("FIToFICstmrCdtTrf");
+            XmlOutput xml = XmlOutput.inNamespace(bytes, namespace).open(kind.root);
             for (Element part : parts) xml.copy(part, namespace);
             xml.finish();
         } catch (UncheckedIOException _) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -84,6 +85,20 @@ final class RouteTerms {
 
     static void forEachPath(BiConsumer<String, Term> visitor) {
         BY_PATH.forEach(visitor);
+    }
+
+    /// The agent at this path of any message, if one is given.
+    static Optional<Agent> agentAt(Element parent, String... path) {
+        var terms = new RouteTerms();
+        for (Element agent : parent.at(path)) terms.keepAll(agent, "GrpHdr/InstgAgt");
+        return terms.isAbsent(GROUP_INSTRUCTING) ? Optional.empty() : Optional.of(terms.agent(GROUP_INSTRUCTING));
+    }
+
+    private void keepAll(Element element, String path) {
+        Term term = BY_PATH.get(path);
+        if (term != null) keep(term, element.text());
+        if (path.length() > MAX_LENGTH) return;
+        for (Element child : element.children()) keepAll(child, path + "/" + child.name());
     }
 
     void keep(Term term, String written) {

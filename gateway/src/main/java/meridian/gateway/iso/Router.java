@@ -170,7 +170,8 @@ public record Router(Directory directory, String currency) {
         return isPlaced && systems.size() <= 1;
     }
 
-    private @Nullable AccountId inLedgerSpelling(String identifier) {
+    @Nullable
+    AccountId inLedgerSpelling(String identifier) {
         try {
             return AccountId.parse(identifier, directory.agents()::bankNamed);
         } catch (IllegalArgumentException _) {

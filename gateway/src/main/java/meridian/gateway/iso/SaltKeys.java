@@ -14,7 +14,13 @@ public final class SaltKeys {
     private record Key(int id, Hash secret) {
         Seal seal(Hash content) {
             Hash salt = Sha256.of("pacs.008-salt/1", out -> out.put(secret).put(content));
-            return Seal.of(id, Arrays.copyOf(salt.encoded(), Seal.SALT_BYTES), content);
+            Seal seal = Seal.of(id, Arrays.copyOf(salt.encoded(), Seal.SALT_BYTES), content);
+            return new Seal(seal.reference(), seal.salt(), maskOf(seal.reference()));
+        }
+
+        int maskOf(Reference seal) {
+            Hash hash = Sha256.of("reason-mask/1", out -> out.put(secret).raw(Seal.stem(seal)));
+            return (int) (hash.a() >>> Integer.SIZE) | Integer.MIN_VALUE;
         }
     }
 
@@ -39,6 +45,28 @@ public final class SaltKeys {
                 return Sha256.of("offer-voucher/1", out -> out.put(key.secret).put(terms));
         }
         return null;
+    }
+
+    /// It needs no content, so the bank can read a payee's reason with the message no longer at hand. It is 0 if the
+    /// secret is not here.
+    public int maskOf(Reference seal) {
+        for (Key key : keys) {
+            if (Seal.keyIdOf(seal).equals(OptionalInt.of(key.id))) return key.maskOf(seal);
+        }
+        return 0;
+    }
+
+    /// What one of this bank's cancels gives as its reason, or empty.
+    String reasonIn(Reference stored) {
+        return new Seal(stored, "", maskOf(stored)).reasonOf(stored).orElse("");
+    }
+
+    /// Of the secret that has made this salt. Empty if the salt is of another content.
+    public OptionalInt keyIdBehind(String salt, Hash content) {
+        return keys.stream()
+                .filter(key -> key.seal(content).salt().equals(salt))
+                .mapToInt(Key::id)
+                .findFirst();
     }
 
     /// Null if the bank sealed with a secret that is not here.

@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -17,7 +19,8 @@ import meridian.protocol.operation.Reference;
 /// accepted it.
 ///
 /// @param salt in hexadecimal
-public record Seal(Reference reference, String salt) {
+/// @param mask hides the payee's reason for a rejection: see [SaltKeys#maskOf]. It is 0 where that is not known
+public record Seal(Reference reference, String salt, int mask) {
     public static final int SALT_BYTES = 16;
 
     private static final short TAG = 0x0801;
@@ -33,7 +36,7 @@ public record Seal(Reference reference, String salt) {
         Hash hash = Sha256.of("pacs.008-seal/1", out -> out.raw(salt).put(content));
         var bytes = ByteBuffer.allocate(Reference.MAX_BYTES).putShort(TAG).putInt(keyId);
         bytes.put(hash.encoded(), 0, HASH_BYTES);
-        return new Seal(Reference.of(bytes.array()), HexFormat.of().formatHex(salt));
+        return new Seal(Reference.of(bytes.array()), HexFormat.of().formatHex(salt), 0);
     }
 
     /// The reference of the cancel that rejects this content.
@@ -53,12 +56,22 @@ public record Seal(Reference reference, String salt) {
         return tagged(ACCEPTED, version);
     }
 
-    /// The reference of the cancel that follows the payee's rejection. The end of the hash masks the code, so that
-    /// only those who have the message and the salt can read it.
+    /// The reference of the cancel that follows the payee's rejection. Only the two banks can read the code in it.
     Reference refused(String code) {
-        byte[] bytes = tagged(REFUSED, 0).bytes();
-        for (int i = 0; i < code.length(); i++) bytes[CODE_AT + i] ^= (byte) code.charAt(i);
-        return Reference.of(bytes);
+        int plain = ByteBuffer.allocate(Integer.BYTES).put(code.getBytes(UTF_8)).getInt(0);
+        return Reference.of(ByteBuffer.wrap(tagged(REFUSED, 0).bytes())
+                .putInt(CODE_AT, plain ^ mask)
+                .array());
+    }
+
+    /// What is the same in every operation that a seal binds.
+    static byte[] stem(Reference stored) {
+        return Arrays.copyOfRange(stored.bytes(), Short.BYTES, CODE_AT);
+    }
+
+    static boolean onlyHeldAPlace(Reference stored) {
+        return keyIdOf(stored).isPresent()
+                && reasonIn(stored).filter(Obstacle::onlyHeldAPlace).isPresent();
     }
 
     /// Whether it can be the payee's reason for a rejection.
@@ -71,10 +84,10 @@ public record Seal(Reference reference, String salt) {
         if (keyIdOf(stored).isEmpty() || !matches(stored)) return Optional.empty();
         byte[] bytes = stored.bytes();
         if (bytes[0] != REFUSED) return reasonIn(stored).map(Obstacle::label);
-        byte[] mask = reference.bytes();
-        var code = new StringBuilder();
-        for (int i = CODE_AT; i < bytes.length && bytes[i] != mask[i]; i++) code.append((char) (bytes[i] ^ mask[i]));
-        return Optional.of(Verdict.byPayee(isCode(code.toString()) ? code.toString() : Verdict.SEE_DETAIL));
+        int plain = ByteBuffer.wrap(bytes).getInt(CODE_AT) ^ mask;
+        String code =
+                new String(ByteBuffer.allocate(Integer.BYTES).putInt(plain).array(), UTF_8).replace("\0", "");
+        return Optional.of(Verdict.byPayee(mask != 0 && isCode(code) ? code : Verdict.SEE_DETAIL));
     }
 
     /// Whether a transfer's reference says that the payee's bank was asked.

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import meridian.client.Await;
 import meridian.client.Status;
 import meridian.client.Turn;
@@ -64,13 +66,41 @@ public record Settler(
                 () -> {
                     Attempt attempt = begun.get();
                     answer.complete(
-                            attempt != null
-                                    ? attempt.soFar(UNDER_WAY)
-                                    : eachId(
-                                            instructions, id -> Settlement.uncertified(id, Status.PENDING, UNDER_WAY)));
+                            attempt != null ? attempt.soFar(UNDER_WAY) : eachId(instructions, Settler::underWay));
                 },
                 executor);
         return answer;
+    }
+
+    public static Settlement underWay(UUID id) {
+        return Settlement.uncertified(id, Status.PENDING, UNDER_WAY);
+    }
+
+    /// The answer where a read of the ledger has failed.
+    public static Settlement unavailable(UUID id, Throwable failure) {
+        return Attempt.unavailable(id, failure);
+    }
+
+    /// What a return needs before it is settled: see [Claims]. It fails as a [Gateway]'s read does.
+    ///
+    /// @param pause completes a moment later
+    public CompletableFuture<Optional<Obstacle>> claim(
+            Return.Credit original, UUID id, long amount, Supplier<CompletableFuture<?>> pause, Duration timeout) {
+        return new Claims(calls(timeout), original, id, amount, pause).make();
+    }
+
+    /// What the first of these ids holds that is used, at the newest height. It fails likewise.
+    public CompletableFuture<Optional<Stored>> firstStored(List<UUID> ids, Duration timeout) {
+        LedgerCalls ledger = calls(timeout);
+        CompletableFuture<Optional<Stored>> first = completedFuture(Optional.empty());
+        for (UUID id : ids)
+            first = first.thenCompose(
+                    found -> found.isPresent() ? completedFuture(found) : ledger.storedBy(id, LedgerCalls.NEWEST));
+        return first;
+    }
+
+    private LedgerCalls calls(Duration timeout) {
+        return new LedgerCalls(gateway, nanoTime, executor, Await.DEFAULT, timeout);
     }
 
     private CompletableFuture<List<Settlement>> run(

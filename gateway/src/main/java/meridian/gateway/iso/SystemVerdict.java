@@ -2,11 +2,9 @@ package meridian.gateway.iso;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.json.Invalid;
-import meridian.gateway.json.Vocabulary;
 
 /// What a bank's own system says, in a pacs.002, of a payment that is offered to it. Text that it leaves out is empty.
 ///
@@ -19,7 +17,6 @@ public record SystemVerdict(String ref, String messageId, References references,
     private static final String REPORT = "FIToFIPmtStsRpt";
     private static final Set<String> ACCEPTING = Set.of("ACCP", "ACTC", "ACSP", "ACWP", "ACSC", "ACCC");
     private static final String NO_REASON_GIVEN = "MS03";
-    private static final int MAX_ID_LENGTH = 35;
 
     /// One for each `TxInfAndSts`, or with none for each `OrgnlGrpInfAndSts`.
     ///
@@ -41,21 +38,14 @@ public record SystemVerdict(String ref, String messageId, References references,
     }
 
     private static SystemVerdict of(Element said, Element group) {
-        String uetr = said.text("OrgnlUETR");
-        if (!uetr.isEmpty() && !Vocabulary.isId(uetr)) throw malformed("OrgnlUETR is not a UUID");
-        var references = new References(
-                id(said, "OrgnlInstrId"),
-                id(said, "OrgnlEndToEndId"),
-                id(said, "OrgnlTxId"),
-                uetr.toLowerCase(Locale.ROOT));
-        String ownMessageId = id(said, "OrgnlGrpInf", "OrgnlMsgId");
+        String ownMessageId = said.id("OrgnlGrpInf", "OrgnlMsgId");
         String status = said.text("TxSts").isEmpty() ? group.text("GrpSts") : said.text("TxSts");
         if (!ACCEPTING.contains(status) && !status.equals(Verdict.REJECTED))
             throw malformed("a verdict's TxSts is ACCP or RJCT");
         return new SystemVerdict(
-                id(said, "AcctSvcrRef"),
-                ownMessageId.isEmpty() ? id(group, "OrgnlMsgId") : ownMessageId,
-                references,
+                said.id("AcctSvcrRef"),
+                ownMessageId.isEmpty() ? group.id("OrgnlMsgId") : ownMessageId,
+                Original.referencesIn(said),
                 ACCEPTING.contains(status) ? "" : codeIn(said.at("StsRsnInf").isEmpty() ? group : said),
                 said.text("OrgnlTxRef", "CdtrAcct", "Id", "Othr", "Id"));
     }
@@ -69,14 +59,6 @@ public record SystemVerdict(String ref, String messageId, References references,
         if (code.isEmpty()) return Seal.isCode(own) ? own : Verdict.SEE_DETAIL;
         if (!Seal.isCode(code)) throw malformed("StsRsnInf/Rsn/Cd is up to four capitals and digits, such as AC04");
         return code;
-    }
-
-    private static String id(Element parent, String... path) {
-        String text = parent.text(path);
-        if (text.codePointCount(0, text.length()) > MAX_ID_LENGTH
-                || text.chars().anyMatch(Character::isISOControl))
-            throw malformed(String.join("/", path) + " is longer than 35 characters, or has a control character");
-        return text;
     }
 
     private static Invalid malformed(String cause) {

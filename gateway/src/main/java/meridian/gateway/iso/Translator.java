@@ -52,6 +52,19 @@ public record Translator(
         return payments;
     }
 
+    /// Today. Negative unless it names exactly one.
+    public int bankOf(Agent agent) {
+        return router().bankOf(agent);
+    }
+
+    boolean knows(Agent agent) {
+        return agent.isEmpty() || bankOf(agent) >= 0;
+    }
+
+    Router router() {
+        return routerOn(AgentRegister.dayOf(nowMs));
+    }
+
     private Router routerOn(LocalDate day) {
         Directory listed =
                 payers.hasSwitched() ? directory.withRegister(payers.view().register(), day) : directory;
@@ -85,12 +98,7 @@ public record Translator(
                         byBank);
         Period period = route.limit(transaction.period(), instantLimit);
         long amount = amountOf(transaction, payers.genesis());
-        Obstacle obstacle = obstacleInFields(transaction, period, amount);
-        if (obstacle == null) {
-            if (!message.totalsAgree()) obstacle = Obstacle.CONTROL_SUM_MISMATCH;
-            else if (routed.obstacle() != null) obstacle = routed.obstacle();
-            else if (period.fromMs() > nowMs) obstacle = Obstacle.NOT_YET_DUE;
-        }
+        Obstacle obstacle = obstacleIn(message, transaction, period, amount, routed.obstacle());
         var instruction = new Instruction(
                 transaction.identity(),
                 twins,
@@ -120,6 +128,21 @@ public record Translator(
                 wasAnothers ? formerBank : Payers.NONE,
                 routed.payeeBank(),
                 instruction);
+    }
+
+    /// What stops a transaction, whatever its accounts are.
+    @Nullable
+    Obstacle obstacleIn(Message message, Transaction transaction) {
+        return obstacleIn(message, transaction, transaction.period(), amountOf(transaction, payers.genesis()), null);
+    }
+
+    private @Nullable Obstacle obstacleIn(
+            Message message, Transaction transaction, Period period, long amount, @Nullable Obstacle inRoute) {
+        Obstacle inFields = obstacleInFields(transaction, period, amount);
+        if (inFields != null) return inFields;
+        if (!message.totalsAgree()) return Obstacle.CONTROL_SUM_MISMATCH;
+        if (inRoute != null) return inRoute;
+        return period.fromMs() > nowMs ? Obstacle.NOT_YET_DUE : null;
     }
 
     /// Where earlier releases paid. They passed over `InstgAgt`, and a BIC that is not listed.

@@ -61,7 +61,7 @@ class TrayTest {
     @Test
     void aCreditComesAgainAndIsOwedAcrossARestartUntilItIsAcknowledged() {
         var credit = Delivery.Ended.of(
-                new Fate(0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), true, 7, 0));
+                new Fate(0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), 1, true, 7, 0));
         tray.add(credit);
         assertEquals(List.of(credit), pollAfter(0, 0).messages());
         Tray.Page again = pollAfter(3, 0);

@@ -144,6 +144,7 @@ public final class OfferTraffic {
 
     private void take(SimGateway from, Delivery message) {
         switch (message) {
+            case Delivery.Told _ -> {}
             case Delivery.Ended over -> ended(over.fate());
             case Delivery.Offered offer -> {
                 Ticket ticket = offer.ticket();

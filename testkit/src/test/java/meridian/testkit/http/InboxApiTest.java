@@ -329,11 +329,11 @@ class InboxApiTest extends MessagesOverHttp {
 
     @Test
     void anyOtherMessageGetsItsCause() throws Exception {
-        String recall =
-                "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'><FIToFIPmtCxlReq>%s</FIToFIPmtCxlReq></Document>"
+        String reversal =
+                "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.007.001.08'><FIToFIPmtRvsl>%s</FIToFIPmtRvsl></Document>"
                         .formatted(fresh(transaction(randomUUID(), "B01-1", "B02-7", "1")));
         Map<String, String> causes = Map.of(
-                recall,
+                reversal,
                 "400 unsupported_message",
                 "<Nothing/>",
                 "400 malformed_message",

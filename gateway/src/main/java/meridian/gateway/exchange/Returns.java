@@ -1,0 +1,143 @@
+package meridian.gateway.exchange;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import meridian.client.Await;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.Asking;
+import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Obstacle;
+import meridian.gateway.iso.Return;
+import meridian.gateway.iso.Settlement;
+import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.Translator;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// Pays a bank's returns, unasked. Each rests on a credit in the bank's proven feed, and is told of once it is paid.
+final class Returns {
+    private static final Duration PAUSE = Duration.ofMillis(50);
+    /// For how long a return goes on after its caller has been answered.
+    private static final Duration AFTERWARDS = Duration.ofSeconds(20);
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Originals originals;
+    private final Courier courier;
+
+    Returns(Gateway gateway, Loop loop, Originals originals, Courier courier) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.originals = originals;
+        this.courier = courier;
+    }
+
+    /// Any thread may call it. The returns of one payment are decided in their order.
+    CompletableFuture<List<Settlement>> pay(
+            Settler settler,
+            Translator translator,
+            List<Return> returns,
+            List<byte[]> cuttings,
+            Await await,
+            Duration timeout) {
+        var request = new Request(
+                settler,
+                translator,
+                await,
+                loop.nanoTime() + timeout.plus(AFTERWARDS).toNanos());
+        var last = new HashMap<List<UUID>, CompletableFuture<?>>();
+        var all = new ArrayList<CompletableFuture<Settlement>>();
+        var told = new ArrayList<CompletableFuture<?>>();
+        for (int i = 0; i < returns.size(); i++) {
+            var one = new One(request, returns.get(i), cuttings.get(i));
+            List<UUID> original =
+                    returns.get(i).original().ids(gateway.genesis().roster());
+            all.add(last.getOrDefault(original, CompletableFuture.allOf()).thenCompose(_ -> one.settle()));
+            last.put(original, all.getLast());
+            told.add(all.getLast().thenCompose(one::tell));
+        }
+        var ended = CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new));
+        loop.after(timeout, () -> ended.complete(null));
+        return ended.thenApplyAsync(
+                _ -> IntStream.range(0, returns.size())
+                        .mapToObj(i -> all.get(i)
+                                .getNow(Settler.underWay(returns.get(i).id())))
+                        .toList(),
+                settler.executor());
+    }
+
+    private record Request(Settler settler, Translator translator, Await await, long endNanos) {}
+
+    private final class One {
+        private final Request request;
+        private final Return sent;
+        private final byte[] cutting;
+        private final long amount;
+        private Return.@Nullable Credit credit;
+
+        One(Request request, Return sent, byte[] cutting) {
+            this.request = request;
+            this.sent = sent;
+            this.cutting = cutting;
+            amount = Translator.amountOf(sent.transaction(), gateway.genesis());
+        }
+
+        CompletableFuture<Settlement> settle() {
+            return originals
+                    .fatesOf(sent.original(), timeLeft())
+                    .thenComposeAsync(this::obstacle, request.settler.executor())
+                    .thenComposeAsync(this::settle, request.settler.executor())
+                    .exceptionally(failure -> Settler.unavailable(sent.id(), failure));
+        }
+
+        private CompletableFuture<Settlement> settle(Optional<Obstacle> obstacle) {
+            String bank = gateway.roster().nameOfBank(gateway.bank());
+            Instruction instruction = sent.instruction(bank, credit, amount, obstacle.orElse(null));
+            return request.settler
+                    .askAndSettle(
+                            List.of(instruction), Asking.NOBODY, request.await, timeLeft(), new CompletableFuture<>())
+                    .thenApply(List::getFirst);
+        }
+
+        private CompletableFuture<Optional<Obstacle>> obstacle(List<Fate> fates) {
+            List<Return.Credit> credits =
+                    fates.stream().filter(Fate::isCredit).map(Fate::credit).toList();
+            List<Return.Credit> fitting = credits.stream()
+                    .filter(each -> sent.obstacleTo(each, request.translator) == null)
+                    .toList();
+            if (fitting.size() == 1) credit = fitting.getFirst();
+            Obstacle why = sent.obstacleAt(gateway.bank(), request.translator);
+            if (why != null) return completedFuture(Optional.of(why));
+            if (credit != null) return request.settler.claim(credit, sent.id(), amount, this::pause, timeLeft());
+            if (credits.isEmpty()) return completedFuture(Optional.of(Obstacle.NOT_CREDITED));
+            return completedFuture(Optional.of(
+                    fitting.isEmpty()
+                            ? requireNonNull(sent.obstacleTo(credits.getFirst(), request.translator))
+                            : Obstacle.AMBIGUOUS_ORIGINAL));
+        }
+
+        CompletableFuture<?> tell(Settlement settled) {
+            return credit == null
+                    ? CompletableFuture.allOf()
+                    : courier.tellOf(
+                            settled, sent.transaction().content(), credit.from().bank(), credit.id(), cutting);
+        }
+
+        private CompletableFuture<?> pause() {
+            return CompletableFuture.runAsync(() -> {}, task -> loop.after(PAUSE, task));
+        }
+
+        private Duration timeLeft() {
+            return Duration.ofNanos(Math.max(0, request.endNanos - loop.nanoTime()));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+package meridian.gateway.iso;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps the returns of one payment within its amount, with no state but the ledger's. A return first *claims* its
+/// amount, by a cancel under the first unused one of a row of ids. It is paid only if it fits beside every earlier
+/// claim
+/// that has been paid or still can be. `model/messages.py` checks that.
+final class Claims {
+    private static final int MOST = 100;
+    private static final byte TAG = 0x0E;
+    private static final int BYTES = 1 + 3 * Long.BYTES;
+    /// After this long a claim's gateway is taken for lost, and a return that it holds up cancels its id.
+    private static final long ABANDONED_MS = 7_000;
+
+    private record Claim(UUID id, long amount, long timeMs) {}
+
+    private final LedgerCalls ledger;
+    private final Return.Credit original;
+    private final UUID id;
+    private final long amount;
+    private final Supplier<CompletableFuture<?>> pause;
+    /// The earlier claims whose ids were unused at the last look.
+    private final List<Claim> unsettled = new ArrayList<>();
+
+    private final Set<UUID> counted = new HashSet<>();
+    private long left;
+
+    Claims(LedgerCalls ledger, Return.Credit original, UUID id, long amount, Supplier<CompletableFuture<?>> pause) {
+        this.ledger = ledger;
+        this.original = original;
+        this.id = id;
+        this.amount = amount;
+        this.pause = pause;
+        left = original.amount();
+    }
+
+    /// Completes with nothing once the return may be paid, which then holds for ever.
+    CompletableFuture<Optional<Obstacle>> make() {
+        return amount > left ? above() : walk(1);
+    }
+
+    private CompletableFuture<Optional<Obstacle>> walk(int place) {
+        if (place > MOST) return completedFuture(Optional.of(Obstacle.TOO_MANY_RETURNS));
+        UUID at = Ids.ofClaim(original.from().bank(), original.id(), place);
+        return ledger.offLoop(ledger.stored(at)).thenCompose(found -> {
+            if (found.isEmpty())
+                return look().thenCompose(
+                                _ -> amount > left ? above() : claim(at).thenCompose(_ -> walk(place)));
+            Claim claim = claimIn(found.get());
+            if (claim != null && claim.id.equals(id) && claim.amount == amount) return awaitTurn();
+            // An id pays once, so a copy with another amount cannot be paid beside this one.
+            if (claim != null && !claim.id.equals(id)) unsettled.add(claim);
+            return walk(place + 1);
+        });
+    }
+
+    /// Only reading the place again tells who has got it.
+    private CompletableFuture<?> claim(UUID at) {
+        var bytes = ByteBuffer.allocate(BYTES).put(TAG);
+        bytes.putLong(id.getMostSignificantBits())
+                .putLong(id.getLeastSignificantBits())
+                .putLong(amount);
+        return ledger.certified(List.of(new Operation.Cancel(at, Reference.of(bytes.array()))))
+                .thenRun(ledger::requireTimeLeft);
+    }
+
+    private static @Nullable Claim claimIn(Stored stored) {
+        if (!(stored.operation() instanceof Operation.Cancel cancel)) return null;
+        var bytes = ByteBuffer.wrap(cancel.reference().bytes());
+        if (bytes.remaining() != BYTES || bytes.get() != TAG) return null;
+        return new Claim(new UUID(bytes.getLong(), bytes.getLong()), bytes.getLong(), stored.timeMs());
+    }
+
+    private CompletableFuture<Optional<Obstacle>> awaitTurn() {
+        return look().thenCompose(_ -> {
+            if (amount > left) return above();
+            if (fitsBesideAll()) return completedFuture(Optional.empty());
+            ledger.requireTimeLeft();
+            List<Operation> cancel = unsettled.stream()
+                    .filter(claim -> claim.timeMs + ABANDONED_MS < ledger.provenMs())
+                    .limit(1)
+                    .<Operation>map(claim -> new Operation.Cancel(claim.id))
+                    .toList();
+            return ledger.certified(cancel).thenCompose(_ -> pause.get()).thenCompose(_ -> awaitTurn());
+        });
+    }
+
+    private boolean fitsBesideAll() {
+        long free = left - amount;
+        for (Claim claim : unsettled) {
+            if (claim.amount > free) return false;
+            free -= Math.max(0, claim.amount);
+        }
+        return true;
+    }
+
+    private CompletableFuture<Void> look() {
+        List<CompletableFuture<Optional<Stored>>> looks =
+                unsettled.stream().map(Claim::id).distinct().map(ledger::stored).toList();
+        return ledger.offLoop(CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new)))
+                .thenRun(() -> looks.forEach(each -> each.join().ifPresent(this::settled)));
+    }
+
+    private void settled(Stored used) {
+        unsettled.removeIf(claim -> claim.id.equals(used.id()));
+        if (used.outcome().isApplied() && used.operation() instanceof Operation.Transfer paid && counted.add(used.id()))
+            left = Math.max(0, left - paid.amount());
+    }
+
+    private static CompletableFuture<Optional<Obstacle>> above() {
+        return completedFuture(Optional.of(Obstacle.ABOVE_ORIGINAL));
+    }
+}

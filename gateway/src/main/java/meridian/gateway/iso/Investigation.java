@@ -1,0 +1,54 @@
+package meridian.gateway.iso;
+
+import java.util.stream.Stream;
+import meridian.gateway.json.Invalid;
+import meridian.protocol.wire.Bytes;
+
+/// A camt.056 or camt.029. It goes to another bank as it is, and moves nothing.
+///
+/// @param sender its `Assgnr`, which is empty if that is no agent
+/// @param xml in UTF-8, without its envelope
+public record Investigation(Agent sender, Agent receiver, Bytes xml) {
+    /// Reads the one message of a document.
+    ///
+    /// @throws Invalid naming the cause
+    public static Investigation of(Posted posted) {
+        if (posted.others().size() != 1)
+            throw new Invalid(Posted.MIXED, "send each camt.056 or camt.029 in a request of its own");
+        Posted.Other sent = posted.others().getFirst();
+        Element message = sent.message();
+        if (message.id("Assgnmt", "Id").isEmpty()) throw missing("Assgnmt/Id");
+        String subject = sent.kind() == Kind.RECALL ? "Undrlyg" : "Sts";
+        if (message.at(subject).isEmpty()) throw missing(subject);
+        String namespace = message.at("Assgnmt").getFirst().namespace();
+        return new Investigation(
+                RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(new Agent("", "", "")),
+                RouteTerms.agentAt(message, "Assgnmt", "Assgne", "Agt")
+                        .orElseThrow(() -> missing("Assgnmt/Assgne/Agt")),
+                new Bytes(Posted.letterSized(Posted.write(sent.type(), namespace, sent.kind(), message.children()))));
+    }
+
+    /// Whether each agent that it gives is some bank's.
+    public boolean hasKnownAgents(Translator translator) {
+        return Stream.of(sender, receiver).allMatch(translator::knows);
+    }
+
+    /// The bank that is to get it from this one.
+    ///
+    /// @throws Invalid if there is none, or it is another bank's to send
+    public int receiverFrom(int bank, Translator translator) {
+        if (!sender.isEmpty() && bankOf(sender, "Assgnr", translator) != bank)
+            throw new Invalid(403, Obstacle.FOREIGN_ACCOUNT.label(), "Assgnr is another bank");
+        return bankOf(receiver, "Assgne", translator);
+    }
+
+    private static int bankOf(Agent agent, String role, Translator translator) {
+        int bank = translator.bankOf(agent);
+        if (bank < 0) throw new Invalid("unknown_bank", role + " names no one bank of this ledger");
+        return bank;
+    }
+
+    private static Invalid missing(String path) {
+        return Pacs008.malformed(null, path + " is missing");
+    }
+}

@@ -1,0 +1,105 @@
+package meridian.gateway.iso;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import meridian.gateway.iso.Message.References;
+import meridian.gateway.json.Vocabulary;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/// An earlier transaction, as a return or a request for its status quotes it. Text that it leaves out is empty.
+///
+/// @param type such as `pacs.008.001.08`
+/// @param date its settlement date, or else when it was made
+/// @param place its `OrgnlClrSysRef`
+public record Original(
+        String messageId, String type, References references, Agent debtorAgent, String date, String place) {
+    private static final Pattern PLACE = Pattern.compile("([1-9][0-9]{0,17})/([0-9]{1,9})");
+
+    /// In the ledger's order.
+    public record Place(long height, int index) {}
+
+    /// @param group what the message says of the original's message, if the transaction says nothing
+    /// @param debtorAgent unless it quotes one
+    static Original in(Element transaction, List<Element> group, Agent debtorAgent) {
+        List<Element> own = transaction.at("OrgnlGrpInf");
+        Element header = !own.isEmpty() ? own.getFirst() : group.size() == 1 ? group.getFirst() : transaction;
+        return new Original(
+                header.id("OrgnlMsgId"),
+                header.id("OrgnlMsgNmId"),
+                referencesIn(transaction),
+                RouteTerms.agentAt(transaction, "OrgnlTxRef", "DbtrAgt")
+                        .or(() -> RouteTerms.agentAt(transaction, "RtrChain", "CdtrAgt"))
+                        .orElse(debtorAgent),
+                Stream.of(
+                                transaction.text("OrgnlIntrBkSttlmDt"),
+                                transaction.text("OrgnlTxRef", "IntrBkSttlmDt"),
+                                header.text("OrgnlCreDtTm"),
+                                transaction.text("AccptncDtTm"))
+                        .filter(text -> !text.isEmpty())
+                        .map(MessageReader::dayOf)
+                        .findFirst()
+                        .orElse(""),
+                transaction.id("OrgnlClrSysRef"));
+    }
+
+    static References referencesIn(Element transaction) {
+        return new References(
+                transaction.id("OrgnlInstrId"),
+                transaction.id("OrgnlEndToEndId"),
+                transaction.id("OrgnlTxId"),
+                Objects.toString(uetrIn(transaction), ""));
+    }
+
+    static @Nullable UUID uetrIn(Element transaction) {
+        String text = transaction.text("OrgnlUETR");
+        if (text.isEmpty()) return null;
+        if (!Vocabulary.isId(text)) throw Pacs008.malformed(null, "OrgnlUETR is not a UUID");
+        return UUID.fromString(text);
+    }
+
+    /// Those that it has if it is quoted whole: the present one, and that of the releases up to 3.0.0.
+    ///
+    /// @throws Invalid if it has neither one nor a place
+    public List<UUID> ids(Roster founders) {
+        if (!references.uetr().isEmpty()) return List.of(UUID.fromString(references.uetr()));
+        var identity = new Identity(
+                null, MessageReader.identifiers(messageId, references), 1, debtorAgent, debtorAgent, date, "", false);
+        boolean isWhole = identity.isNamed() ? !date.isEmpty() && !debtorAgent.isEmpty() : !messageId.isEmpty();
+        if (isWhole)
+            return Stream.of(identity.id(founders), identity.formerId())
+                    .distinct()
+                    .toList();
+        if (placeInLedger().isPresent()) return List.of();
+        throw Pacs008.malformed(
+                null,
+                "a TxInf names no payment; give OrgnlUETR, or OrgnlTxId with the payment's settlement date and"
+                        + " OrgnlTxRef/DbtrAgt, or its ClrSysRef as OrgnlClrSysRef");
+    }
+
+    /// With a UETR, that alone counts.
+    public Optional<Place> placeInLedger() {
+        Matcher parts = PLACE.matcher(place);
+        return parts.matches() && references.uetr().isEmpty()
+                ? Optional.of(new Place(Long.parseLong(parts.group(1)), Integer.parseInt(parts.group(2))))
+                : Optional.empty();
+    }
+
+    /// Unless it quotes another place. Two banks may use one id.
+    public boolean mayBe(Stored own) {
+        return placeInLedger().stream()
+                .allMatch(new Place(own.outcome().height(), own.outcome().index())::equals);
+    }
+
+    /// The id of its return with this `RtrId`. With none, the return's `MsgId` stands in, as it does for a `TxId`.
+    UUID idOfReturn(String returnId, String returnMessageId, Roster founders) {
+        String original = ids(founders).stream().findFirst().map(UUID::toString).orElse(place);
+        String name = Identity.nameIn(returnId);
+        return Ids.ofReturn(original, name, name.isEmpty() ? Content.normalised(returnMessageId) : "");
+    }
+}

@@ -1,0 +1,97 @@
+package meridian.gateway.iso;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.gateway.iso.Message.References;
+import meridian.protocol.agent.AgentKey;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/// One transaction of a pacs.004. It moves money between the accounts of its original, the other way.
+///
+/// @param transaction see [Recast]
+/// @param name its `RtrId`, or empty
+/// @param account what it gives as `RtrChain/CdtrAcct/Id/Othr/Id`, or empty
+public record Return(
+        UUID id, Message message, Message.Transaction transaction, String name, Original original, String account) {
+    /// The payment that a bank was credited.
+    public record Credit(UUID id, AccountId from, AccountId to, long amount) {}
+
+    /// Reads what [Posted#recast] has given.
+    ///
+    /// @throws Invalid naming the cause
+    public static List<Return> allIn(Posted recast, Roster founders) {
+        var all = new ArrayList<Return>();
+        for (int i = 0; i < recast.payments().size(); i++) {
+            Message message = recast.document().messages().get(i);
+            List<Element> group = recast.payments().get(i).at("OrgnlGrpInf");
+            Iterator<Message.Transaction> transactions = message.transactions().iterator();
+            for (Element each : recast.payments().get(i).at(Kind.RETURN.transaction())) {
+                Message.Transaction read = transactions.next();
+                Original original = Original.in(each, group, read.route().payeeAgent());
+                String name = each.id("RtrId");
+                all.add(new Return(
+                        original.idOfReturn(name, message.id(), founders),
+                        message,
+                        read,
+                        name,
+                        original,
+                        each.text("RtrChain", "CdtrAcct", "Id", "Othr", "Id")));
+            }
+        }
+        return all;
+    }
+
+    /// Whether each agent that it gives is some bank's.
+    public boolean hasKnownAgents(Translator translator) {
+        return Stream.of(transaction.route().payerAgent(), transaction.route().payeeAgent())
+                .allMatch(translator::knows);
+    }
+
+    /// What stops it at this bank whatever its original is, or null.
+    public @Nullable Obstacle obstacleAt(int bank, Translator translator) {
+        Agent sender = transaction.route().payerAgent();
+        if (!sender.isEmpty() && translator.bankOf(sender) != bank)
+            return translator.bankOf(sender) < 0 ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.OTHER_PAYER;
+        if (transaction.identity().isFlagged() && Identity.nameIn(name).isEmpty()) return Obstacle.POSSIBLE_DUPLICATE;
+        return translator.obstacleIn(message, transaction);
+    }
+
+    /// Whether it names another bank or account than paid.
+    public @Nullable Obstacle obstacleTo(Credit credit, Translator translator) {
+        Agent receiver = transaction.route().payeeAgent();
+        if (!receiver.isEmpty() && translator.bankOf(receiver) != credit.from.bank())
+            return Obstacle.NOT_THE_PAYING_BANK;
+        AccountId named = translator.router().inLedgerSpelling(account);
+        return named == null || named.equals(credit.from) ? null : Obstacle.NOT_THE_PAYING_ACCOUNT;
+    }
+
+    /// Only the bank that was credited can return, and no earlier release has. So it has no agent or date by which
+    /// another bank could be its payer.
+    ///
+    /// @param credit null only with an obstacle
+    public Instruction instruction(String bank, @Nullable Credit credit, long amount, @Nullable Obstacle obstacle) {
+        var own = new Agent("", AgentKey.NAMED + bank, "");
+        return new Instruction(
+                new Identity(id, "", 0, own, own, "", "", false),
+                Instruction.Twins.NONE,
+                transaction.content(),
+                transaction.content(),
+                transaction.variants(),
+                credit == null ? null : credit.to,
+                credit == null ? null : credit.from,
+                amount,
+                transaction.period().untilMs(),
+                obstacle);
+    }
+
+    /// Schemes differ on where a report has the `RtrId`.
+    public Pacs002.Entry status(Settlement settlement) {
+        References quoted = original.references();
+        return Pacs002.Entry.of(message, new References(name, quoted.endToEnd(), name, quoted.uetr()), settlement, "");
+    }
+}

@@ -1,0 +1,26 @@
+# Returns that never exceed their payment
+
+A payment may go back in parts. Two parts can reach two gateways at once, a resend may have a new `MsgId`, and a gateway can be wiped between any two steps.
+The ledger's rules know nothing of returns, and all that they give is that a bank uses an id once.
+
+| Option | Operations | Outcome |
+|---|---|---|
+| A sum kept by the gateway | 1 | Lost with a wipe, and a spare has another |
+| A new kind of transfer that names its original | 1 | Every member would need every credit by id for ever, for a rare operation |
+| The transfer itself under the first free id of a row, `hash(original, 1), hash(original, 2)` | 1 | Holds the limit. Reasoned through and not built: see below |
+| **A claim in that row, and the transfer under an id from the `RtrId`** | 2 | Chosen |
+
+The third was the first plan. Its id does not follow from the message, which every rule of the settler assumes. A corrected resend has another seal, so it would take the next id and pay
+twice, unless the seal gave up some of its hash for the `RtrId`. A pending answer could not give the id. And each rejection would lengthen the row.
+
+With claims the settler is unchanged: a return is an ordinary instruction, whose obstacle may be `above_original`. The price is a second operation and the claim of a lost gateway, which
+holds its amount. A later part waits for it, and after 7 s cancels its id. Passing over it without the cancel is one of the five weakenings that `model/messages.py` refutes. The rules hold in all its 2,430 states.
+
+**Asked or not.** Offering a return like a payment would give its message the same guarantee of arrival. But a credit from a bank that does not listen could then never go back, and those unasked
+credits are the ones that most need it. So a return is paid at once, and its message follows until it is taken. The same courier carries recalls.
+
+**One reader.** A pacs.004 or pacs.009 is rewritten as a pacs.008 and read again. That costs a second parse on a rare path, and saves two more tables of fields with their own content hashes.
+
+**Wrong guesses.**
+- The payee's reason was masked by the end of the seal's hash, which needs the message. A pacs.028 has only the id, so it could not have given the reason. The mask now comes from the bank's secret, and travels in the voucher.
+- "Not credited" first rested on the highest height that the gateway had seen. The payer can hear of its payment sooner than that, so a prompt return could be rejected for good. It now rests on a height that the members confirm.
