@@ -231,7 +231,7 @@ final class Examiner {
     private Collection<Slot> reachOf(Statement stray, Dossier dossier) {
         return switch (stray) {
             case Nullify nullify -> dossier.mayDenyPacked(nullify) ? window.all() : window.openSlots();
-            case Commit commit when commit.endsEpoch() -> window.all();
+            case Commit commit when commit.endsEpoch() -> window.above(Place.of(commit));
             default -> List.of();
         };
     }

@@ -15,6 +15,10 @@ final class Window {
     private final WitnessSettings settings;
     private final SequencedMap<Place, Slot> slots = new LinkedHashMap<>();
     private final Map<Place, Slot> open = new LinkedHashMap<>();
+
+    /// By epoch, the greatest height at which a slot has been closed and kept.
+    private final Map<Long, Long> highestKept = new HashMap<>();
+
     private final Senders senders;
     private final Map<Peer, Long> waitingBytes = new HashMap<>();
     private long allWaitingBytes;
@@ -89,6 +93,7 @@ final class Window {
         slot.waiting.clear();
         open.remove(slot.place);
         if (slot.result == null) forget(slot);
+        else highestKept.merge(slot.place.epoch(), slot.place.height(), Math::max);
     }
 
     /// Oldest first.
@@ -98,6 +103,12 @@ final class Window {
 
     Collection<Slot> all() {
         return slots.values();
+    }
+
+    /// At least the slots that hold statements of the place's epoch from above its height. Above an epoch's true end
+    /// nothing has a result, so that those are all open.
+    Collection<Slot> above(Place place) {
+        return highestKept.getOrDefault(place.epoch(), 0L) > place.height() ? all() : openSlots();
     }
 
     void expire(long nowNanos) {

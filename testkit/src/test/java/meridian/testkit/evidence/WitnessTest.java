@@ -171,6 +171,14 @@ class WitnessTest {
     }
 
     @Test
+    void anEndThatComesLateMeetsTheCommitsThatWereKeptAboveIt() {
+        one.accepts(certificate(result(6), 0, 1, 2, 3, 4));
+        world.pass(ofSeconds(5));
+        gateway.sees(signed(ending(5), 2));
+        assertProvedWithinFiveSeconds("core-3 past_the_end");
+    }
+
+    @Test
     void aCommitSeenOnlyInsideAHandoverMeetsAnEarlierStray() {
         one.sees(signed(falseResult(5), 2));
         world.pass(ofSeconds(5));
