@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import meridian.node.practice.Practice;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Role;
 import meridian.replica.follower.Departure;
@@ -39,14 +40,15 @@ public final class NodeMain {
             JsonLog.install(settings.name());
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
-            start(settings, genesis, ports.apply(settings, genesis));
+            NodeProcess node = start(settings, genesis, ports.apply(settings, genesis));
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
+            else node.onceLoaded(() -> Practice.startIfWanted(node::votes));
             return settings.http().certificate();
         });
     }
 
     /// A node that leaves an abandoned branch starts again in this process, which nobody may be supervising.
-    private static void start(NodeSettings settings, Genesis genesis, Ports ports) {
+    private static NodeProcess start(NodeSettings settings, Genesis genesis, Ports ports) {
         AbandonedBranch.setAside(settings.data());
         var departed = new CompletableFuture<Void>();
         NodeProcess node = NodeProcess.start(settings, genesis, ports, cause -> {
@@ -60,5 +62,6 @@ public final class NodeMain {
             node.close();
             start(settings, genesis, ports);
         }));
+        return node;
     }
 }

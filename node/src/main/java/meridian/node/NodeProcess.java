@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -29,6 +30,8 @@ import meridian.protocol.roster.Node;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.Replica;
 import meridian.replica.ReplicaConfig;
+import meridian.replica.follower.FollowerListener;
+import meridian.replica.follower.Restored;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.port.Platform;
 import meridian.replica.restart.Abstention;
@@ -63,6 +66,8 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
+    private final CompletableFuture<Void> loaded = new CompletableFuture<>();
+    private BooleanSupplier votes = () -> false;
     private Supplier<CompletableFuture<Void>> leaving = () -> CompletableFuture.completedFuture(null);
 
     private NodeProcess(NodeSettings settings, Genesis genesis) {
@@ -107,6 +112,12 @@ public final class NodeProcess implements AutoCloseable {
         pinning.writeSeatsOn(ported.loop("journal-spares")::post);
         replica.follower().listen(pinning);
         replica.follower().listen(label);
+        replica.follower().listen(new FollowerListener() {
+            @Override
+            public void restored(Restored state) {
+                loaded.complete(null);
+            }
+        });
         replica.follower().listen(new KnownBanksFile(settings, genesis, replica.follower()::epochs));
         replica.follower()
                 .listen(new HeapLabel(disk, replica.follower().blocks().loop()));
@@ -122,6 +133,7 @@ public final class NodeProcess implements AutoCloseable {
         Liveness.addTo(routes, () -> stills(platform));
         var http =
                 resources.add(new HttpServer(resources.add(new IoThreads("http", 1)), settings.http(), LIMITS, routes));
+        votes = () -> replica.orderingReport().term() != null;
         leaving = () -> {
             var free = new CompletableFuture<Void>();
             replica.leave(() -> free.complete(null));
@@ -189,6 +201,15 @@ public final class NodeProcess implements AutoCloseable {
         } catch (MalformedException e) {
             throw new StartupException("bad_opening_balances", file + ": " + e.getMessage());
         }
+    }
+
+    /// Runs a short task once the node has its state.
+    void onceLoaded(Runnable task) {
+        var _ = loaded.thenRun(task);
+    }
+
+    boolean votes() {
+        return votes.getAsBoolean();
     }
 
     /// Begins a planned stop: it finishes its HTTP calls, and a member passes on its turn. The result completes once

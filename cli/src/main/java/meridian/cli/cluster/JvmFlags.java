@@ -222,6 +222,7 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
         flags.addAll(
                 List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
         if (kind != ProcessKind.WATCHER) flags.addAll(COMPILE_RARE_BRANCHES);
+        if (kind == ProcessKind.CORE || kind == ProcessKind.STANDBY) flags.add("-Dmeridian.practise=true");
         // With HTTP, TLS and JSON it has twice the hot code of a program that uses the SDK.
         if (kind == ProcessKind.GATEWAY) flags.addAll(CHEAP_OPTIMISING);
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);

@@ -36,7 +36,7 @@ import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
 
 /// A throwaway ledger inside one JVM, on loopback, that does what real processes do just after they start: take load,
-/// lose the leader, replay a log and answer commands. The JVM lists the classes that it needed.
+/// lose the leader, replay a log, swap a member and answer commands. The JVM lists the classes that it needed.
 public final class TrainingRun {
     private static final int BANKS = 5;
     private static final int ACCOUNTS_PER_BANK = 1000;
@@ -88,6 +88,8 @@ public final class TrainingRun {
             requireNonNull(nodes.remove(firstLeader)).close();
             load(http);
             start(firstLeader);
+            load(http);
+            command("bank hand-over", firstLeader.name(), "--dir", cluster.dir());
             load(http);
         }
         askCommands();

@@ -22,6 +22,7 @@ import tools.jackson.core.json.JsonFactory;
 /// Writes each log record as one line of JSON, so that no text from a peer can pass for a record of its own.
 public final class JsonLog extends Formatter {
     private static final JsonFactory JSON = new JsonFactory();
+    private static final ScopedValue<Boolean> MUTED = ScopedValue.newInstance();
 
     private final String process;
 
@@ -37,6 +38,11 @@ public final class JsonLog extends Formatter {
         for (Handler handler : root.getHandlers()) root.removeHandler(handler);
         root.addHandler(new Console());
         root.setLevel(Boolean.getBoolean("meridian.debug") ? Level.FINE : Level.INFO);
+    }
+
+    /// Runs the work, and drops what it logs on this thread.
+    public static void muted(Runnable work) {
+        ScopedValue.where(MUTED, true).run(work);
     }
 
     /// What libraries print goes the same way, so that it cannot block them either.
@@ -72,6 +78,7 @@ public final class JsonLog extends Formatter {
 
         @Override
         public void publish(LogRecord record) {
+            if (MUTED.isBound()) return;
             byte[] line = format.format(record).getBytes(UTF_8);
             if ("meridian.audit".equals(record.getLoggerName())) LINES.addAudit(line);
             else if (Fatal.class.getName().equals(record.getLoggerName())) LINES.addLast(line);
