@@ -156,6 +156,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     void stop() {
         tenure.end(GatewayState.STOPPED);
+        forks.witness().leave();
         feedPace.releaseAll();
         failReads();
     }

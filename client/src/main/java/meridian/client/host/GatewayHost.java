@@ -19,6 +19,7 @@ public final class GatewayHost implements AutoCloseable {
     private final RocksResources resources = new RocksResources();
     private final Groups groups = new Groups();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
+    private final EvidenceThread evidence = new EvidenceThread(signatures);
     private final ExecutorService signers = Executors.newFixedThreadPool(
             SIGNING_THREADS, Thread.ofPlatform().name("signer-", 1).daemon().factory());
     private final List<HostedGateway> gateways = new CopyOnWriteArrayList<>();
@@ -34,7 +35,7 @@ public final class GatewayHost implements AutoCloseable {
         opening.readLock().lock();
         try {
             if (signers.isShutdown()) throw new IllegalStateException("the host is closed");
-            var gateway = new HostedGateway(config, resources, groups, signatures, signers);
+            var gateway = new HostedGateway(config, resources, groups, signatures, signers, evidence);
             gateways.removeIf(HostedGateway::hasClosed);
             gateways.add(gateway);
             return gateway;
@@ -57,6 +58,7 @@ public final class GatewayHost implements AutoCloseable {
                     .join();
             signers.close();
             groups.close();
+            evidence.close();
             resources.close();
         } finally {
             opening.writeLock().unlock();

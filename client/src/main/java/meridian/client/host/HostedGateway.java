@@ -67,7 +67,12 @@ public final class HostedGateway implements AutoCloseable {
     private @Nullable CompletableFuture<?> leaving;
 
     HostedGateway(
-            GatewayConfig config, RocksResources resources, Groups groups, SignatureScheme scheme, Executor signers) {
+            GatewayConfig config,
+            RocksResources resources,
+            Groups groups,
+            SignatureScheme scheme,
+            Executor signers,
+            EvidenceThread evidence) {
         var genesis = config.genesis();
         int bank = config.bank();
         data = config.data();
@@ -96,6 +101,7 @@ public final class HostedGateway implements AutoCloseable {
                 signers,
                 new CurrentNetwork(),
                 store,
+                evidence.poolFor(loop),
                 new SecureRandom());
         gateway = new Gateway(
                 environment, config.paymentKey(), new Events(config.settings().spare()));

@@ -71,6 +71,11 @@ public final class EpochChain {
         return domain;
     }
 
+    /// The same committees, for a thread that needs another scheme to check with.
+    public EpochChain checkingWith(SignatureScheme scheme) {
+        return new EpochChain(new SigningDomain(domain.ledger(), scheme), founding, handovers);
+    }
+
     /// The newest committee that this chain knows of.
     public Committee current() {
         return handovers.isEmpty() ? founding : handovers.getLast().next();

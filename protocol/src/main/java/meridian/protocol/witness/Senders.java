@@ -45,6 +45,12 @@ final class Senders {
                 : STATEMENT_BYTES;
     }
 
+    static long bytesOf(List<Signed<?>> statements) {
+        long bytes = 0;
+        for (Signed<?> signed : statements) bytes += bytesOf(signed);
+        return bytes;
+    }
+
     void follow(List<Peer.Node> committee) {
         members = committee;
     }

@@ -30,6 +30,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
+import meridian.protocol.witness.WitnessSettings.Reported;
 import org.jspecify.annotations.Nullable;
 
 /// Makes any two conflicting signatures meet, whoever each was shown to.
@@ -93,7 +94,7 @@ public final class Witness implements Receiver {
         dossiers = new Dossiers(settings.straysPerSecond());
         errands = new Errands(loop, host);
         counterparts = new Counterparts(window, dossiers);
-        gossip = new Gossip(network, session, settings.reportsEveryResult(), counterparts::concernsGateways);
+        gossip = new Gossip(network, session, settings.reported() == Reported.EVERY, counterparts::concernsGateways);
         charges = new Charges(epochs, host, senders, proof -> {
             gossip.proofs.add(proof, loop.nanoTime());
             mustReportNow = true;
@@ -154,7 +155,7 @@ public final class Witness implements Receiver {
             intake.settle(result, view, loop.nanoTime());
             inquest.settled(result);
             counterparts.settled(result, view);
-            if (settings.reportsEveryResult()) unreported.add(result);
+            if (settings.reported() == Reported.EVERY) unreported.add(result);
         });
     }
 
@@ -191,14 +192,27 @@ public final class Witness implements Receiver {
     /// member could otherwise have a vote counted that no witness saw.
     public boolean admit(Peer from, Message message) {
         List<Signed<?>> statements = message.statements();
-        long bytes = 0;
-        for (Signed<?> signed : statements) bytes += Senders.bytesOf(signed);
+        long bytes = Senders.bytesOf(statements);
         if (message instanceof EvidenceMessage evidence) {
             return inbox.offer(from, Math.max(bytes, 2L * message.encoded().length), () -> read(from, evidence));
         }
         return statements.isEmpty()
                 || inbox.offer(from, bytes, filing(from, message, statements))
                 || !senders.isMember(from);
+    }
+
+    /// Takes statements that the peer has sent, and says whether it had room.
+    boolean offer(Peer from, List<Signed<?>> statements) {
+        return inbox.offer(from, Senders.bytesOf(statements), () -> file(statements, from));
+    }
+
+    /// Takes a fork that another witness has found.
+    void hear(LedgerFork fork) {
+        inbox.add(() -> charges.hear(fork));
+    }
+
+    boolean isMember(Peer peer) {
+        return senders.isMember(peer);
     }
 
     /// The message itself may be megabytes of blocks, so the task must not hold on to it.
@@ -316,7 +330,7 @@ public final class Witness implements Receiver {
 
     private void reportResults() {
         Commit latest = frontier.latest();
-        if (!settings.reportsEveryResult() && latest != null) unreported.add(latest);
+        if (settings.reported() == Reported.LATEST && latest != null) unreported.add(latest);
         charges.doubtfulEnds().limit(Gossip.MAX_DOUBTFUL_ENDS).forEach(unreported::add);
         unreported.forEach(result -> gossip.results.add(ResultDigest.of(result), loop.nanoTime()));
         unreported.clear();

@@ -9,7 +9,6 @@ import java.time.Duration;
 /// @param patience how long a statement may wait for its height's result before it counts as a stray
 /// @param retention how long statements are kept, within `retainedBytes`
 /// @param straysPerSecond how many strays of one signer are checked and passed on; twice that may come at once
-/// @param reportsEveryResult true for a gateway. A node reports only its latest result, which covers its whole history
 public record WitnessSettings(
         Duration gather,
         Duration tick,
@@ -17,7 +16,15 @@ public record WitnessSettings(
         Duration retention,
         long retainedBytes,
         int straysPerSecond,
-        boolean reportsEveryResult) {
+        Reported reported) {
+    /// The results whose digests it reports.
+    public enum Reported {
+        EVERY,
+        /// A node's latest covers its whole history.
+        LATEST,
+        NONE
+    }
+
     public static WitnessSettings node() {
         return new WitnessSettings(
                 Duration.ofMillis(10),
@@ -26,7 +33,7 @@ public record WitnessSettings(
                 Duration.ofSeconds(60),
                 80 << 20,
                 32,
-                false);
+                Reported.LATEST);
     }
 
     public static WitnessSettings gateway() {
@@ -37,6 +44,19 @@ public record WitnessSettings(
                 Duration.ofSeconds(60),
                 4 << 20,
                 32,
-                true);
+                Reported.EVERY);
+    }
+
+    /// For a [CommonWitness].
+    static WitnessSettings common() {
+        WitnessSettings node = node();
+        return new WitnessSettings(
+                Duration.ofMillis(50),
+                node.tick,
+                node.patience,
+                node.retention,
+                node.retainedBytes,
+                node.straysPerSecond,
+                Reported.NONE);
     }
 }

@@ -36,6 +36,7 @@ import meridian.protocol.port.Network;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.ResultCertificate;
+import meridian.protocol.witness.WitnessPool;
 import meridian.testkit.invariant.Banks;
 import meridian.testkit.simulation.machine.MeteredSignatures;
 import meridian.testkit.simulation.machine.SimProcess;
@@ -262,17 +263,19 @@ public final class SimGateway extends Host {
             life.loop("early").post(sync);
         });
         connections = network;
+        var scheme = new MeteredSignatures(founding.scheme, machine.processor());
         var environment = new Environment(
                 founding.genesis,
                 roster,
                 List.of(),
-                new MeteredSignatures(founding.scheme, machine.processor()),
+                scheme,
                 bank,
                 world.tuning().client().withSpare(spare),
                 life.loop("gateway"),
                 life.loop("signer")::post,
                 new CurrentConnections(),
                 index,
+                new WitnessPool(life.loop("evidence"), scheme),
                 machine.dice().fork());
         world.checker().banks().forgot(bank, name());
         keyInUse = keyOnDisk;

@@ -22,6 +22,7 @@ import meridian.protocol.message.EvidenceMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
 import meridian.protocol.port.Loop;
+import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -30,6 +31,7 @@ import meridian.protocol.vote.Vote;
 import meridian.protocol.witness.CaseFile;
 import meridian.protocol.witness.Host;
 import meridian.protocol.witness.Witness;
+import meridian.protocol.witness.WitnessPool;
 import meridian.protocol.witness.WitnessSettings;
 import meridian.testkit.simulation.machine.Scheduler;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,8 @@ final class Witnesses {
 
     private final Scheduler scheduler = new Scheduler();
     private final Map<Peer, Party> parties = new LinkedHashMap<>();
+    private final WitnessPool pool =
+            new WitnessPool(new OnScheduler(scheduler), Members.GENESIS.domain().scheme());
     private long lives;
 
     final class Party implements Host, Records {
@@ -54,6 +58,7 @@ final class Witnesses {
         final List<Peer.Node> audience;
         final Peer peer;
         final Witness witness;
+        private Receiver door;
 
         @Nullable
         String halt;
@@ -85,6 +90,7 @@ final class Witnesses {
                     this);
             witness.follow(Members.GENESIS, audience);
             witness.start();
+            door = witness;
         }
 
         void sees(Signed<?>... statements) {
@@ -111,8 +117,7 @@ final class Witnesses {
             Party receiver = parties.get(to);
             if (receiver == null || cutOff || receiver.cutOff) return;
             scheduler.after(
-                    Duration.ofMillis(10),
-                    () -> receiver.witness.receive(peer, Messages.decode(ByteBuffer.wrap(bytes))));
+                    Duration.ofMillis(10), () -> receiver.door.receive(peer, Messages.decode(ByteBuffer.wrap(bytes))));
         }
 
         @Override
@@ -182,6 +187,15 @@ final class Witnesses {
         public void trace(long height, long laterHeight, Consumer<Anchor.@Nullable Earlier> answer) {
             answer.accept(peer instanceof Peer.Node ? Members.recorded(height, laterHeight) : null);
         }
+    }
+
+    /// A gateway's way into the pool of a process. What nodes send it then goes there.
+    WitnessPool.Share host(Party gateway) {
+        WitnessPool.Share share = pool.join(gateway.witness, gateway::send, ++lives, Members.GENESIS);
+        gateway.door = (from, message) -> {
+            var _ = share.admit(from, message);
+        };
+        return share;
     }
 
     Party node(String name, List<Charge> stored, String... audience) {

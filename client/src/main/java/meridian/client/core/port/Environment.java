@@ -10,6 +10,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.witness.WitnessPool;
 
 /// All that a gateway is given by whoever runs it: the production host, or the simulator.
 ///
@@ -29,6 +30,7 @@ public record Environment(
         Executor helper,
         Network network,
         GatewayStore store,
+        WitnessPool witnesses,
         RandomGenerator random) {
     /// For logs.
     public String bankName() {

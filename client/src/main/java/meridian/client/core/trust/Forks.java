@@ -10,7 +10,6 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.evidence.LedgerFork;
-import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Certificate;
@@ -22,7 +21,9 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import meridian.protocol.witness.CaseFile;
 import meridian.protocol.witness.Host;
+import meridian.protocol.witness.Term;
 import meridian.protocol.witness.Witness;
+import meridian.protocol.witness.WitnessPool;
 import meridian.protocol.witness.WitnessSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -69,45 +70,11 @@ public final class Forks implements Host {
             .with(4, Voided.class, in -> new Voided(Certificate.readOutcome(in)))
             .with(7, Replaced.class, in -> new Replaced(PublicKey.read(in), in.u64()));
 
-    /// The gateway's loop, for as long as one witness is in use.
-    private static final class Term implements Loop {
-        private final Loop loop;
-        private boolean isOver;
-
-        Term(Loop loop) {
-            this.loop = loop;
-        }
-
-        @Override
-        public void post(Runnable task) {
-            loop.post(() -> run(task));
-        }
-
-        @Override
-        public void after(long delayNanos, Runnable task) {
-            loop.after(delayNanos, () -> run(task));
-        }
-
-        @Override
-        public long nanoTime() {
-            return loop.nanoTime();
-        }
-
-        @Override
-        public long wallMillis() {
-            return loop.wallMillis();
-        }
-
-        private void run(Runnable task) {
-            if (!isOver) task.run();
-        }
-    }
-
     private final Environment environment;
     private final GatewayStore store;
     private final Consumer<@Nullable String> halt;
     private Term term;
-    private volatile Witness witness;
+    private volatile WitnessPool.Share share;
 
     /// The cheats whose leaving is not stored yet.
     private final List<Charge> seated = new ArrayList<>();
@@ -122,21 +89,22 @@ public final class Forks implements Host {
         this.environment = environment;
         committee = epochs.current();
         term = new Term(environment.loop());
-        witness = newWitness(epochs);
+        share = newWitness(epochs);
     }
 
     /// A restart has replaced committees that the witness knew, so a new one starts from the stored evidence.
     public void beginAgain(EpochChain epochs) {
-        term.isOver = true;
+        term.end();
+        share.leave();
         term = new Term(environment.loop());
         committee = epochs.current();
         seated.clear();
         halt.accept(null);
-        witness = newWitness(epochs);
-        witness.start();
+        share = newWitness(epochs);
+        share.own().start();
     }
 
-    private Witness newWitness(EpochChain epochs) {
+    private WitnessPool.Share newWitness(EpochChain epochs) {
         var charges = new ArrayList<Charge>();
         var forks = new ArrayList<LedgerFork>();
         var replaced = new HashMap<PublicKey, Long>();
@@ -152,7 +120,7 @@ public final class Forks implements Host {
                 .filter(charge -> !replaced.containsKey(charge.culprit().votingKey()))
                 .forEach(seated::add);
         long session = environment.random().nextLong();
-        return new Witness(
+        var own = new Witness(
                 term,
                 environment.network(),
                 WitnessSettings.gateway(),
@@ -160,18 +128,19 @@ public final class Forks implements Host {
                 epochs,
                 new CaseFile(charges, forks, replaced),
                 this);
+        return environment.witnesses().join(own, environment.network(), session, epochs);
     }
 
     public void start() {
-        witness.start();
+        share.own().start();
     }
 
     public void settled(Commit result) {
-        witness.settled(result);
+        share.settled(result);
     }
 
     public void unsettled(Certificate<Outcome> certificate) {
-        witness.unsettled(certificate);
+        share.own().unsettled(certificate);
     }
 
     public void keepVoided(Certificate<Outcome> certificate) {
@@ -179,7 +148,7 @@ public final class Forks implements Host {
     }
 
     public void follow(EpochChain longer) {
-        witness.follow(longer);
+        share.follow(longer);
         committee = longer.current();
         noteReplacedCheats();
     }
@@ -197,12 +166,12 @@ public final class Forks implements Host {
 
     /// Halts before it returns.
     public void found(Certificate<Commit> one, Certificate<Commit> other) {
-        witness.found(new LedgerFork(one, other));
+        share.own().found(new LedgerFork(one, other));
     }
 
     /// Halts before it returns.
     public void found(Certificate<Outcome> early, Anchor ledger) {
-        witness.found(LedgerFork.of(early, ledger));
+        share.own().found(LedgerFork.of(early, ledger));
     }
 
     @Override
@@ -213,6 +182,7 @@ public final class Forks implements Host {
     @Override
     public void proved(Charge charge) {
         keep(new Proof(charge));
+        share.proved(charge.proof());
         seated.add(charge);
         noteReplacedCheats();
     }
@@ -223,8 +193,8 @@ public final class Forks implements Host {
     }
 
     /// It must hear of every message and connection, on any thread.
-    public Witness witness() {
-        return witness;
+    public WitnessPool.Share witness() {
+        return share;
     }
 
     private void keep(Kept kept) {
