@@ -2,7 +2,6 @@ package meridian.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.System.Logger.Level;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
@@ -10,9 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -91,18 +87,9 @@ final class Shares {
                 : Long.MAX_VALUE;
     }
 
-    /// A quarter of the cores at most. The threads end by themselves when there is no work.
+    /// A quarter of the cores at most.
     static Executor threads(String name, int queueLength) {
-        int count = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
-        var pool = new ThreadPoolExecutor(
-                count,
-                count,
-                10,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(queueLength),
-                new DefaultThreadFactory(name, true));
-        pool.allowCoreThreadTimeOut(true);
-        return pool;
+        return new PartyThreads(name, Math.max(1, Runtime.getRuntime().availableProcessors() / 4), queueLength);
     }
 
     Party of(@Nullable String name) {
