@@ -93,13 +93,12 @@ public final class EarlyCertificates {
         for (var certificate : store.all()) hold(certificate, loop.nanoTime() - LATE_NANOS);
     }
 
-    /// Takes a valid certificate and a proof that is in it, and runs `answer` once the certificate is on disk.
+    /// Takes a valid certificate and a new proof that is in it, and runs `answer` once the certificate is on disk.
     /// While the store is full or slow, callers are left to the COMMIT certificate.
     public void keep(Certificate<Outcome> certificate, BatchProof proof, Runnable answer) {
         Held held = byHeight.get(certificate.statement().height());
         if (held == null) held = store(certificate, loop.nanoTime());
-        if (held == null || !held.commit().equals(certificate.statement().commit()) || held.proofs.contains(proof))
-            return;
+        if (held == null || !held.commit().equals(certificate.statement().commit())) return;
         held.proofs.add(proof);
         if (held.unsynced == null) answer.run();
         else held.unsynced.add(answer);
@@ -147,6 +146,16 @@ public final class EarlyCertificates {
                         && held.commit().epoch() == certificates.epochs().epoch())
                 .map(held -> held.certificate)
                 .toList();
+    }
+
+    /// Whether it has a proof for the same batch, as it does after the first of all members' copies.
+    public boolean hasProofLike(BatchProof proof) {
+        Held held = byHeight.get(proof.result().height());
+        if (held == null) return false;
+        for (BatchProof kept : held.proofs) {
+            if (kept.result().batch().equals(proof.result().batch())) return true;
+        }
+        return false;
     }
 
     public boolean holds(long height) {

@@ -23,7 +23,7 @@ public record Results(Tenure tenure, EarlyCertificates early) implements Assembl
         Outcome outcome = certificate.statement();
         for (BatchProof proof : proofs) {
             Parcel parcel = tenure.outbox().inFlight(proof.result().batch());
-            if (parcel == null || parcel.count() == 0 || parcel.hasCertificate()) continue;
+            if (parcel == null || parcel.count() == 0 || parcel.hasCertificate() || early.hasProofLike(proof)) continue;
             if (!proof.result().isApplied() || !proof.isIn(outcome.commit())) continue;
             var link = new Link(parcel.batch(), proof.result(), proof.outcomes());
             early.keep(certificate, proof, () -> {
