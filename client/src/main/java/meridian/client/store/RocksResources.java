@@ -34,7 +34,7 @@ public final class RocksResources implements AutoCloseable {
     /// Counted within the cache.
     private static final long ALL_WRITE_BUFFERS_BYTES = 192L << 20;
 
-    /// More than a run of [RecentIds] takes, each of which is flushed at once.
+    /// More than a run of [RecentIds] takes, so that each fits in one.
     private static final long WRITE_BUFFER_BYTES = 32L << 20;
 
     /// A flush that hangs keeps its thread, so even a small machine has several.
@@ -95,7 +95,7 @@ public final class RocksResources implements AutoCloseable {
             .setLevel0StopWritesTrigger(90)
             .setWriteBufferManager(writeBuffers)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
-            .setArenaBlockSize(256 << 10)
+            .setArenaBlockSize(32 << 10)
             .setMaxWriteBufferNumber(6)
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
@@ -103,8 +103,8 @@ public final class RocksResources implements AutoCloseable {
             .setBytesPerSync(1 << 20)
             // RocksDB's list of files grows with every flush, and each backup copies it whole.
             .setMaxManifestFileSize(1 << 20)
-            // It would set 4 MB aside for that list.
-            .setManifestPreallocationSize(16 << 10)
+            // It would set 4 MB aside for that list, and 35 MB for the write-ahead log.
+            .setAllowFAllocate(false)
             // It would start 16 threads for each index that it opens.
             .setMaxFileOpeningThreads(2)
             .setStatsDumpPeriodSec(0)

@@ -30,8 +30,13 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     private static final System.Logger LOG = System.getLogger(RocksStore.class.getName());
 
-    /// Additions that nobody waits for gather for this long, which saves waking two threads for every batch.
+    /// Additions that nobody waits for gather for this long, which saves waking three threads for every batch.
     private static final long GATHER_MILLIS = 100;
+
+    /// A quiet bank has hardly two batches in that time, so fewer operations than this wait longer.
+    private static final int FEW_OPERATIONS = 64;
+
+    private static final long GATHER_FEW_MILLIS = 800;
 
     private static final int GATHER_OPERATIONS = 4096;
 
@@ -43,6 +48,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     private static final class Group {
         final List<Addition> additions = new ArrayList<>();
         final CompletableFuture<Void> written = new CompletableFuture<>();
+        final long beganNanos = System.nanoTime();
         int operations;
         boolean isHurried;
     }
@@ -206,13 +212,16 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         if (gathering == null) {
             var next = new Group();
             gathering = next;
-            var _ = writer.after(GATHER_MILLIS, () -> write(next));
+            var _ = writer.after(
+                    addition.outcomes().length < FEW_OPERATIONS ? GATHER_FEW_MILLIS : GATHER_MILLIS, () -> write(next));
         }
         Group group = gathering;
         group.additions.add(addition);
         group.operations += addition.outcomes().length;
         boolean holdsUpAnOpening = !addition.allNew() || addition.outcomes().length == 0;
-        if (holdsUpAnOpening || group.operations >= GATHER_OPERATIONS) hurry();
+        boolean isDue =
+                group.operations >= FEW_OPERATIONS && System.nanoTime() - group.beganNanos >= GATHER_MILLIS * 1_000_000;
+        if (holdsUpAnOpening || isDue || group.operations >= GATHER_OPERATIONS) hurry();
         return group.written;
     }
 

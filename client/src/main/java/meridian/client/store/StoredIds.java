@@ -21,9 +21,12 @@ import org.rocksdb.WriteOptions;
 
 /// The part of an index that RocksDB holds. Any thread may read, and one at a time may write.
 ///
-/// There is no write-ahead log. RocksDB makes whole write buffers durable in order, and the marker is in the same
-/// buffer as its ids, so whatever survives a crash is a complete index of a shorter chain.
+/// A long run skips the write-ahead log and gets a table file at once. A short one is only logged, since a file costs
+/// three syncs, a merge and an upload. The marker is in the same write as its ids, and writes become durable in order,
+/// so whatever survives a crash is a complete index of a shorter chain.
 final class StoredIds implements AutoCloseable {
+    static final int IDS_WORTH_A_FILE = 1024;
+
     @FunctionalInterface
     interface IdSink {
         void accept(long high, long low);
@@ -35,6 +38,8 @@ final class StoredIds implements AutoCloseable {
 
     private final AtomicLong writes = new AtomicLong();
     private final LongAdder lookups = new LongAdder();
+
+    private volatile boolean isLastUnlogged;
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), folder.toString());
@@ -84,20 +89,24 @@ final class StoredIds implements AutoCloseable {
         return database.get(readOptions, key);
     }
 
-    /// Adds the ids and the summary that counts them, and starts to make them durable. That also leaves the next run an
-    /// empty write buffer, where each of its ids goes at the end.
+    /// Adds the ids and the summary that counts them, and starts to make them durable. A long run also leaves the next
+    /// an empty write buffer, where each of its ids goes at the end.
     void write(RecentIds ids, IndexSummary summary, IdRecords records) throws RocksDBException {
+        boolean isLogged = ids.count() < IDS_WORTH_A_FILE;
+        // Or a crash could keep this run and lose the one before it.
+        if (isLogged && isLastUnlogged) awaitDurable();
+        isLastUnlogged = !isLogged;
         try (var batch = new WriteBatch(48 * ids.count());
-                var unlogged = new WriteOptions().setDisableWAL(true);
+                var how = new WriteOptions().setDisableWAL(!isLogged).setSync(isLogged);
                 var soon = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             for (int number : ids.sorted()) {
                 batch.put(records.key(ids.high(number), ids.low(number)), records.record(ids, number));
             }
             HashLog.append(batch, ids.idsBefore(), ids.hashesFrom(0));
             batch.put(IndexSummary.KEY, summary.encoded());
-            database.write(unlogged, batch);
+            database.write(how, batch);
             writes.incrementAndGet();
-            database.flush(soon);
+            if (!isLogged) database.flush(soon);
         }
     }
 

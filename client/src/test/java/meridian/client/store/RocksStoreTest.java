@@ -181,6 +181,27 @@ class RocksStoreTest {
     }
 
     @Test
+    void shortRunsMakeNoFilesAndOutliveACrashOnlyWithAllBeforeThem() throws IOException, RocksDBException {
+        Path index = Files.createDirectories(data.resolve(RocksStore.INDEX));
+        Path image = Files.createDirectories(folder.resolve("image"));
+        var records = new IdRecords(0);
+        int ids = 0;
+        try (var stored = new StoredIds(resources, index)) {
+            for (int length : new int[] {3, 5, 200_000, 7}) {
+                var run = new RecentIds(ids, length);
+                for (int i = 0; i < length; i++, ids++) run.add(IdHash.of(0, 0, ids), 0, ids, 0, 0, 1);
+                stored.write(run, new IndexSummary(LEDGER, BANK, 0, ids, marker(ids, 1)), records);
+            }
+            for (Path file : Folders.list(index)) Files.copy(file, image.resolve(file.getFileName()));
+            assertEquals(1, countTableFiles());
+        }
+        try (var stored = new StoredIds(resources, image)) {
+            assertEquals(ids, requireNonNull(stored.summary()).ids());
+            for (int id = 0; id < ids; id++) assertTrue(stored.load(records, 0, id));
+        }
+    }
+
+    @Test
     void damageToAnyFileNeverMakesAnIdLookNew() throws IOException {
         try (var store = open(data)) {
             fill(store, 1, 3);
