@@ -422,7 +422,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private void tick() {
         assembler.expire();
-        wishes.tick(tenure.chain().length());
+        wishes.tick(tenure.chain().length(), rosters.current().banks().size());
         reviewWishes();
         early.tick();
         receipts.review();

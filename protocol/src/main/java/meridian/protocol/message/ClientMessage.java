@@ -131,9 +131,12 @@ public sealed interface ClientMessage extends Message {
     /// Asks a member for its bank's [Executed] and for [Certified]. A gateway repeats it twice a second. A node
     /// that knows a later epoch than this one answers with [Epochs].
     ///
-    /// A member's first statement on a block leaves at once. A later one waits a few milliseconds for another
+    /// A member's first statement on a block leaves at once. A later one waits a little for another
     /// frame, unless the gateway says that its callers are waiting for that kind.
     record Subscribe(long epoch, boolean awaitsLocked, boolean awaitsCommits) implements ClientMessage {
+        /// With more banks than this, most batches hold one transfer, and frames are much of what they cost.
+        public static final int FEW_BANKS = 64;
+
         public Subscribe(long epoch) {
             this(epoch, true, true);
         }

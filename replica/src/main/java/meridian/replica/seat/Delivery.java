@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Result;
 import meridian.protocol.vote.Signed;
 
@@ -18,6 +19,7 @@ final class Delivery {
     private final Commit result;
     private final Map<Integer, List<BatchProof>> byBank = new TreeMap<>();
     private final Set<Subscriber> told = new HashSet<>();
+    private boolean isLocked;
 
     Delivery(Commit result, List<BatchProof> proofs) {
         this.result = result;
@@ -36,9 +38,11 @@ final class Delivery {
     }
 
     void send(Signed<? extends Result> signed, Subscribers subscribers) {
+        isLocked |= signed.statement() instanceof Outcome outcome && outcome.grade() == Outcome.Grade.LOCKED;
+        boolean onlyConfirms = isLocked && signed.statement() instanceof Commit;
         byBank.forEach((bank, proofs) -> {
             for (Subscriber to : subscribers.of(bank)) {
-                subscribers.push(to, Executed.Push.of(signed, told.add(to) ? proofs : List.of()));
+                subscribers.push(to, Executed.Push.of(signed, told.add(to) ? proofs : List.of()), onlyConfirms);
             }
         });
     }

@@ -408,8 +408,16 @@ public final class Ordering implements Part {
         router.routeTo(next);
     }
 
+    private long goneAmong(List<Peer.Node> members) {
+        long nowNanos = loop.nanoTime();
+        return members.stream()
+                .filter(member -> node.health().isGone(member, node.timeouts().answerNanos(nowNanos), nowNanos))
+                .count();
+    }
+
     private void upkeep() {
         node.arrivals().collect();
+        feed.lacksVoters(service != null && goneAmong(service.seat().others()) > 1);
         isStrained = service != null && node.load().isStrained(loop.nanoTime());
         boolean behind = service == null || service.isFarBehind();
         batches.dropArrivedBefore(loop.nanoTime() - node.timing().nanos(behind ? Span.FAR_BEHIND : Span.MEMORY));

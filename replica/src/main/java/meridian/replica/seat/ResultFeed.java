@@ -50,6 +50,7 @@ final class ResultFeed {
     private final Reach reach = new Reach();
     private final NavigableMap<Long, Open> open = new TreeMap<>();
     private volatile @Nullable Certificate<Commit> latest;
+    private volatile boolean lacksVoters;
     private long announcedHeight;
 
     ResultFeed(Loop loop, Network network, Stopwatch stopwatch) {
@@ -100,9 +101,15 @@ final class ResultFeed {
         });
     }
 
+    /// Says whether so many members are gone that no voted certificate can form.
+    void lacksVoters(boolean lacks) {
+        lacksVoters = lacks;
+    }
+
     /// It lapses when the seat is left.
     void warranted(Seat seat, Warrant warrant) {
         loop.post(() -> {
+            if (warrant.grade() == Outcome.Grade.VOTED && lacksVoters && subscribers.areMany()) return;
             Open height = openAt(warrant.height());
             height.warrants.removeIf(older -> older.warrant.grade() == warrant.grade());
             height.warrants.add(new Unused(seat, warrant));

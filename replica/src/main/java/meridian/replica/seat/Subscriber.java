@@ -16,7 +16,7 @@ final class Subscriber {
     private final List<Executed.Push> waiting = new ArrayList<>();
     private Subscribe wishes;
     private long renewedNanos;
-    private long waitingSinceNanos;
+    private long dueNanos;
 
     Subscriber(Peer.Gateway gateway, Network network, Subscribe wishes) {
         this.gateway = gateway;
@@ -38,18 +38,19 @@ final class Subscriber {
         if (waiting.stream().anyMatch(this::isAwaited)) flush();
     }
 
-    /// Sends the statement now, or keeps it for the next frame. Says whether any statement is left waiting.
-    boolean add(Executed.Push push, long nowNanos) {
-        if (waiting.isEmpty()) waitingSinceNanos = nowNanos;
-        waiting.add(push);
-        if (isAwaited(push) || waiting.size() == Executed.MAX_PUSHES) flush();
+    boolean hasWaiting() {
         return !waiting.isEmpty();
     }
 
-    /// Sends what has waited since then or longer, and says whether any statement is left waiting.
-    boolean flushIfSince(long nanos) {
-        if (!waiting.isEmpty() && waitingSinceNanos - nanos <= 0) flush();
-        return !waiting.isEmpty();
+    /// Sends the statement now, or keeps it for the next frame, though not past this time.
+    void add(Executed.Push push, long latestNanos) {
+        if (waiting.isEmpty() || latestNanos - dueNanos < 0) dueNanos = latestNanos;
+        waiting.add(push);
+        if (isAwaited(push) || waiting.size() == Executed.MAX_PUSHES) flush();
+    }
+
+    void flushIfDue(long nowNanos) {
+        if (hasWaiting() && dueNanos - nowNanos <= 0) flush();
     }
 
     private boolean isAwaited(Executed.Push push) {

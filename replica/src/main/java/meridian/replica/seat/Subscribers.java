@@ -2,10 +2,12 @@ package meridian.replica.seat;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.ClientMessage.Subscribe;
@@ -20,10 +22,14 @@ final class Subscribers {
     /// A statement waits for a frame between one and two of these. A busy bank's next batch comes sooner.
     private static final long LINGER_NANOS = Duration.ofMillis(8).toNanos();
 
+    /// Among many banks, for a COMMIT that only confirms what the gateway has been told. Most then meet a small bank's
+    /// next frame.
+    private static final long CONFIRMATION_LINGER_NANOS = 7 * LINGER_NANOS;
+
     private final Loop loop;
     private final Network network;
-    private final Map<Integer, LinkedHashMap<Peer.Gateway, Subscriber>> byBank = new TreeMap<>();
-    private boolean isFlushPlanned;
+    private final Map<Integer, LinkedHashMap<Peer.Gateway, Subscriber>> byBank = new HashMap<>();
+    private final Set<Subscriber> lingering = new LinkedHashSet<>();
 
     Subscribers(Loop loop, Network network) {
         this.loop = loop;
@@ -43,6 +49,11 @@ final class Subscribers {
         byBank.values()
                 .forEach(ofBank ->
                         ofBank.values().removeIf(each -> loop.nanoTime() - each.renewedNanos() > SUBSCRIPTION_NANOS));
+        byBank.values().removeIf(Map::isEmpty);
+    }
+
+    boolean areMany() {
+        return byBank.size() > Subscribe.FEW_BANKS;
     }
 
     Collection<Subscriber> of(int bank) {
@@ -56,21 +67,18 @@ final class Subscribers {
                 .toList();
     }
 
-    void push(Subscriber to, Executed.Push push) {
-        if (to.add(push, loop.nanoTime())) planFlush();
+    /// @param onlyConfirms it is a COMMIT that follows this member's locked OUTCOME
+    void push(Subscriber to, Executed.Push push, boolean onlyConfirms) {
+        to.add(push, loop.nanoTime() + (onlyConfirms && areMany() ? CONFIRMATION_LINGER_NANOS : LINGER_NANOS));
+        if (to.hasWaiting() && lingering.add(to) && lingering.size() == 1) loop.after(LINGER_NANOS, this::flushDue);
     }
 
-    private void planFlush() {
-        if (isFlushPlanned) return;
-        isFlushPlanned = true;
-        loop.after(LINGER_NANOS, () -> {
-            isFlushPlanned = false;
-            long sinceNanos = loop.nanoTime() - LINGER_NANOS;
-            for (var ofBank : byBank.values()) {
-                for (Subscriber each : ofBank.values()) {
-                    if (each.flushIfSince(sinceNanos)) planFlush();
-                }
-            }
+    private void flushDue() {
+        long nowNanos = loop.nanoTime();
+        lingering.removeIf(each -> {
+            each.flushIfDue(nowNanos);
+            return !each.hasWaiting();
         });
+        if (!lingering.isEmpty()) loop.after(LINGER_NANOS, this::flushDue);
     }
 }

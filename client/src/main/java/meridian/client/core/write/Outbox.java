@@ -240,7 +240,7 @@ public final class Outbox {
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;
         if (sinceLastNanos >= SHED_AFTER_NANOS) landingSinceNanos = landedNanos;
-        pace.certifiedAfter(landedNanos - parcel.signedNanos(), sinceLastNanos);
+        pace.certifiedAfter(parcel.certifiedNanos(landedNanos) - parcel.signedNanos(), sinceLastNanos);
         // The time before a resend may have been a loss, which says nothing of the ledger's speed.
         lastTookNanos = Math.min(landedNanos - parcel.signedNanos(), landedNanos - resentNanos);
         progressed();
@@ -255,6 +255,7 @@ public final class Outbox {
     /// that the members are busy, and copies would slow them further. So each is asked which of the rest it lacks.
     boolean resendIfStalled() {
         if (inFlight.isEmpty() || loop.nanoTime() - progressNanos < resendGapNanos) return false;
+        if (loop.nanoTime() - inFlight.element().certifiedNanos(progressNanos) < resendGapNanos) return false;
         progressNanos = loop.nanoTime();
         resentNanos = progressNanos;
         // An opening is tiny, and after an outage members drop it until they have loaded their state.

@@ -152,6 +152,11 @@ final class Parcel {
         return early != null || result != null;
     }
 
+    /// When its early certificate came, or else the given time.
+    long certifiedNanos(long otherwiseNanos) {
+        return early == null ? otherwiseNanos : earlyNanos;
+    }
+
     Answer answerAt(int slot) {
         Link link = result != null ? result : early;
         if (link == null) return Answer.uncertified(Status.PENDING, "");

@@ -6,11 +6,15 @@ import meridian.client.Basis;
 import meridian.protocol.message.ClientMessage.Subscribe;
 
 /// Which of a member's later statements on a block this gateway wants at once. The others wait a few milliseconds to
-/// share a frame, which saves a busy gateway two frames in three. A quiet one has nothing to save, and wants them all.
+/// share a frame, which saves a busy gateway two frames in three. A quiet one wants them all, but among many banks
+/// it lets the COMMITs wait, which only confirm its answers.
 public final class Wishes {
     private static final long MEMORY_NANOS = 1_000_000_000;
 
-    /// In that time. With fewer, a statement would seldom meet another frame.
+    /// A quiet gateway has few batches to learn from.
+    private static final long QUIET_MEMORY_NANOS = 10 * MEMORY_NANOS;
+
+    /// In a second. With fewer, a statement would seldom meet another frame.
     private static final int BUSY_BATCHES = 50;
 
     private final LongSupplier clockNanos;
@@ -20,6 +24,7 @@ public final class Wishes {
     private long countedNanos;
     private long countedBatches;
     private boolean isBusy;
+    private boolean isAmongMany;
     private boolean wasIdle;
     private Subscribe sent = new Subscribe(0);
 
@@ -28,7 +33,7 @@ public final class Wishes {
         this.isIdle = isIdle;
         this.clockNanos = clockNanos;
         countedNanos = clockNanos.getAsLong();
-        lockedNanos = commitsNanos = countedNanos - MEMORY_NANOS;
+        lockedNanos = commitsNanos = countedNanos - QUIET_MEMORY_NANOS;
     }
 
     /// Somebody waits for this certificate, or has had to.
@@ -39,7 +44,8 @@ public final class Wishes {
 
     /// Takes the length of the bank's chain. A late ledger makes a gateway send fewer batches. If that made it quiet,
     /// lateness would triple the members' frames, so a busy gateway stays so while it always has callers waiting.
-    public void tick(long batches) {
+    public void tick(long batches, int banks) {
+        isAmongMany = banks > Subscribe.FEW_BANKS;
         long now = clockNanos.getAsLong();
         boolean hasSentMany = batches - countedBatches >= BUSY_BATCHES;
         isBusy |= hasSentMany;
@@ -53,12 +59,12 @@ public final class Wishes {
 
     /// Whether it wants more than it last said.
     public boolean haveGrown() {
-        return (!sent.awaitsLocked() && wants(lockedNanos)) || (!sent.awaitsCommits() && wants(commitsNanos));
+        return (!sent.awaitsLocked() && wantsLocked()) || (!sent.awaitsCommits() && wantsCommits());
     }
 
     /// For all members.
     public Subscribe renew(long epoch) {
-        sent = new Subscribe(epoch, wants(lockedNanos), wants(commitsNanos));
+        sent = new Subscribe(epoch, wantsLocked(), wantsCommits());
         return sent;
     }
 
@@ -67,7 +73,12 @@ public final class Wishes {
         return new Subscribe(epoch, sent.awaitsLocked(), sent.awaitsCommits());
     }
 
-    private boolean wants(long neededNanos) {
-        return !isBusy || clockNanos.getAsLong() - neededNanos < MEMORY_NANOS;
+    private boolean wantsLocked() {
+        return !isBusy || clockNanos.getAsLong() - lockedNanos < MEMORY_NANOS;
+    }
+
+    private boolean wantsCommits() {
+        long sinceNanos = clockNanos.getAsLong() - commitsNanos;
+        return isBusy ? sinceNanos < MEMORY_NANOS : !isAmongMany || sinceNanos < QUIET_MEMORY_NANOS;
     }
 }

@@ -48,12 +48,24 @@ class WishesTest {
     @Test
     void aGatewayIsBusyAsSoonAsItHasSentEnough() {
         nowNanos += 300_000_000;
-        wishes.tick(50);
+        wishes.tick(50, 30);
         assertEquals(new Subscribe(1, false, false), wishes.renew(1));
+    }
+
+    @Test
+    void aQuietGatewayAmongManyLetsCommitsWaitUnlessItHasLatelyNeededThem() {
+        wishes.tick(0, 1000);
+        assertEquals(new Subscribe(1, true, false), wishes.renew(1));
+        wishes.needed(Basis.COMMIT);
+        assertTrue(wishes.haveGrown());
+        nowNanos += 9_000_000_000L;
+        assertEquals(new Subscribe(1, true, true), wishes.renew(1));
+        nowNanos += 1_000_000_000L;
+        assertEquals(new Subscribe(1, true, false), wishes.renew(1));
     }
 
     private void passSecond(long batches) {
         nowNanos += 1_000_000_000;
-        wishes.tick(batches);
+        wishes.tick(batches, 30);
     }
 }
