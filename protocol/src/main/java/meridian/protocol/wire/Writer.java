@@ -1,5 +1,8 @@
 package meridian.protocol.wire;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -10,28 +13,36 @@ import org.jspecify.annotations.Nullable;
 
 /// Appends values to a growing buffer. [Reader] has the inverse of each method.
 public final class Writer {
-    private ByteBuffer buffer;
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] buffer;
+    private int size;
 
     public Writer() {
         this(256);
     }
 
     public Writer(int expectedBytes) {
-        buffer = ByteBuffer.allocate(expectedBytes);
+        buffer = new byte[expectedBytes];
     }
 
     public Writer u8(int value) {
-        room(1).put((byte) fitting(value, 0xff));
+        int at = take(1);
+        buffer[at] = (byte) fitting(value, 0xff);
         return this;
     }
 
     public Writer u16(int value) {
-        room(2).putShort((short) fitting(value, 0xffff));
+        int at = take(2);
+        SHORTS.set(buffer, at, (short) fitting(value, 0xffff));
         return this;
     }
 
     public Writer u32(int value) {
-        room(4).putInt(fitting(value, Integer.MAX_VALUE));
+        int at = take(4);
+        INTS.set(buffer, at, fitting(value, Integer.MAX_VALUE));
         return this;
     }
 
@@ -42,7 +53,8 @@ public final class Writer {
     }
 
     public Writer i64(long value) {
-        room(8).putLong(value);
+        int at = take(8);
+        LONGS.set(buffer, at, value);
         return this;
     }
 
@@ -61,7 +73,8 @@ public final class Writer {
     }
 
     public Writer raw(byte[] bytes, int offset, int length) {
-        room(length).put(bytes, offset, length);
+        int at = take(length);
+        System.arraycopy(bytes, offset, buffer, at, length);
         return this;
     }
 
@@ -93,24 +106,27 @@ public final class Writer {
     }
 
     public int size() {
-        return buffer.position();
+        return size;
     }
 
     public byte[] toBytes() {
-        return Arrays.copyOf(buffer.array(), size());
+        return Arrays.copyOf(buffer, size());
     }
 
     /// What has been written so far, without a copy.
     public ByteBuffer view() {
-        return ByteBuffer.wrap(buffer.array(), 0, size());
+        return ByteBuffer.wrap(buffer, 0, size());
     }
 
-    private ByteBuffer room(int bytes) {
-        if (buffer.remaining() < bytes) {
-            int capacity = Math.max(2 * buffer.capacity(), Math.addExact(size(), bytes));
-            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
-        }
-        return buffer;
+    /// Returns where the next so many bytes go, perhaps in a new buffer.
+    private int take(int bytes) {
+        if (buffer.length - size < bytes) grow(bytes);
+        size += bytes;
+        return size - bytes;
+    }
+
+    private void grow(int bytes) {
+        buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, Math.addExact(size, bytes)));
     }
 
     private static int fitting(int value, int max) {

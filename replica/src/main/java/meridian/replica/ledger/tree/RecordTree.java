@@ -193,6 +193,7 @@ public final class RecordTree {
     /// Like [#freeze], and it can also tell what has changed since the last call, or since the tree was loaded.
     public FrozenTree freezeChanges(int chunkLevel) {
         ChangedWords words = unsaved;
+        words.flush();
         unsaved =
                 lastChanges != null && lastChanges.isReleased() ? lastChanges.changed() : new ChangedWords(recordBytes);
         lastChanges = freezeWith(chunkLevel, words);
