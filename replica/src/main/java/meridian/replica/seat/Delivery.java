@@ -19,7 +19,7 @@ final class Delivery {
     private final Commit result;
     private final Map<Integer, List<BatchProof>> byBank = new TreeMap<>();
     private final Set<Subscriber> told = new HashSet<>();
-    private boolean isLocked;
+    private long lockedView = -1;
 
     Delivery(Commit result, List<BatchProof> proofs) {
         this.result = result;
@@ -37,9 +37,11 @@ final class Delivery {
         return byBank.keySet().stream().anyMatch(bank -> !subscribers.of(bank).isEmpty());
     }
 
-    void send(Signed<? extends Result> signed, Subscribers subscribers) {
-        isLocked |= signed.statement() instanceof Outcome outcome && outcome.grade() == Outcome.Grade.LOCKED;
-        boolean onlyConfirms = isLocked && signed.statement() instanceof Commit;
+    /// @param view the member's own. If a lock's view has ended, too few others may have locked to answer a caller
+    void send(Signed<? extends Result> signed, long view, Subscribers subscribers) {
+        if (signed.statement() instanceof Outcome outcome && outcome.grade() == Outcome.Grade.LOCKED)
+            lockedView = outcome.view();
+        boolean onlyConfirms = lockedView == view && signed.statement() instanceof Commit;
         byBank.forEach((bank, proofs) -> {
             for (Subscriber to : subscribers.of(bank)) {
                 subscribers.push(to, Executed.Push.of(signed, told.add(to) ? proofs : List.of()), onlyConfirms);

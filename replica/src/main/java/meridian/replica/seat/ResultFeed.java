@@ -51,6 +51,7 @@ final class ResultFeed {
     private final NavigableMap<Long, Open> open = new TreeMap<>();
     private volatile @Nullable Certificate<Commit> latest;
     private volatile boolean lacksVoters;
+    private long view;
     private long announcedHeight;
 
     ResultFeed(Loop loop, Network network, Stopwatch stopwatch) {
@@ -109,6 +110,7 @@ final class ResultFeed {
     /// It lapses when the seat is left.
     void warranted(Seat seat, Warrant warrant) {
         loop.post(() -> {
+            view = warrant.view();
             if (warrant.grade() == Outcome.Grade.VOTED && lacksVoters && subscribers.areMany()) return;
             Open height = openAt(warrant.height());
             height.warrants.removeIf(older -> older.warrant.grade() == warrant.grade());
@@ -132,7 +134,7 @@ final class ResultFeed {
             if (signed == null) continue;
             unused.remove();
             reach.vouches(delivery.result().epoch(), delivery.result().height());
-            delivery.send(signed, subscribers);
+            delivery.send(signed, view, subscribers);
             if (next.warrant.grade() == Outcome.Grade.VOTED) stopwatch.vouched(next.warrant.height(), loop.nanoTime());
         }
     }
@@ -145,7 +147,7 @@ final class ResultFeed {
             Delivery begun = height == null ? null : height.delivery;
             Delivery delivery =
                     begun != null && begun.result().equals(result) ? begun : new Delivery(result, proofs.get());
-            delivery.send(signed, subscribers);
+            delivery.send(signed, view, subscribers);
         });
     }
 

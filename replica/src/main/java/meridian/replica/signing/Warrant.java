@@ -24,6 +24,10 @@ public final class Warrant {
         return grade;
     }
 
+    public long view() {
+        return block.view();
+    }
+
     public long height() {
         return block.height();
     }
