@@ -53,11 +53,15 @@ final class Mail {
     /// About what it keeps alive. Those that a busy gateway gets all the time are not encoded to find out.
     private static long bytesOf(ClientMessage message) {
         return switch (message) {
-            case ClientMessage.Executed executed ->
-                executed.pushes().stream()
-                        .flatMap(push -> push.batches().stream())
-                        .mapToLong(proof -> PROOF_BYTES + proof.outcomes().size())
-                        .sum();
+            case ClientMessage.Executed executed -> {
+                long bytes = 0;
+                for (var push : executed.pushes()) {
+                    for (var proof : push.batches())
+                        bytes += PROOF_BYTES + proof.outcomes().size();
+                }
+                yield bytes;
+            }
+            case ClientMessage.Polled _ -> 0;
             case ClientMessage.Reply(var _, var handovers, var _, Finding.Balance(var proofs))
             when handovers.isEmpty() -> (long) PROOF_BYTES * proofs.size();
             case ClientMessage.Relay relay -> relay.letter().size();

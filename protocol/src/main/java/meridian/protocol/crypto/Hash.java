@@ -6,6 +6,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// A SHA-256 digest.
 public record Hash(long a, long b, long c, long d) implements Writable {
@@ -36,6 +37,17 @@ public record Hash(long a, long b, long c, long d) implements Writable {
 
     public void copyTo(byte[] bytes, int offset) {
         ByteBuffer.wrap(bytes, offset, BYTES).putLong(a).putLong(b).putLong(c).putLong(d);
+    }
+
+    /// Written out, since the compiler does not inline a record's own under the flags of a node or a gateway.
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Hash that && a == that.a && b == that.b && c == that.c && d == that.d;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * (31 * Long.hashCode(a) + Long.hashCode(b)) + Long.hashCode(c)) + Long.hashCode(d);
     }
 
     @Override

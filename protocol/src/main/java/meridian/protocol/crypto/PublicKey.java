@@ -1,10 +1,12 @@
 package meridian.protocol.crypto;
 
+import java.util.Arrays;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// An Ed25519 public key as it is encoded. [SignatureScheme#isValidKey] says whether it is a usable one.
 public record PublicKey(Bytes bytes) implements Writable {
@@ -29,6 +31,17 @@ public record PublicKey(Bytes bytes) implements Writable {
     @Override
     public void write(Writer out) {
         out.raw(bytes.array());
+    }
+
+    /// See [Hash#equals].
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof PublicKey that && Arrays.equals(bytes.array(), that.bytes.array());
+    }
+
+    @Override
+    public int hashCode() {
+        return bytes.hashCode();
     }
 
     @Override
