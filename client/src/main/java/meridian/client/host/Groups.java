@@ -1,6 +1,7 @@
 package meridian.client.host;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.transport.loop.SharedThreads;
@@ -11,16 +12,20 @@ import meridian.transport.network.NetworkThreads;
 /// Puts a process's gateways in groups. Those of a group share the connections that payments take, so a node gets one
 /// packet from several and sends them one. Their loops run on the thread of those connections. Thread-safe.
 final class Groups implements AutoCloseable {
-    /// With more, the first to sign would wait too long for the last.
-    private static final int GATEWAYS_PER_GROUP = 8;
+    /// With more busy gateways, the first to sign would wait too long for the last.
+    private static final int FEW = 8;
+
+    /// A process with very many banks has mostly quiet ones, of which only so many often share a packet.
+    private static final int MANY = 32;
 
     /// One gateway's loop, and the threads for its network.
     record Place(SocketLoop loop, NetworkThreads lanes) {}
 
-    private record Group(SocketThread thread, NetworkThreads lanes, List<SocketLoop> loops) {
-        boolean hasRoom() {
+    /// @param laterLanes for those that join once it has a few, who share the connections for questions too
+    private record Group(SocketThread thread, NetworkThreads lanes, NetworkThreads laterLanes, List<SocketLoop> loops) {
+        int size() {
             loops.removeIf(SocketLoop::hasEnded);
-            return loops.size() < GATEWAYS_PER_GROUP;
+            return loops.size();
         }
     }
 
@@ -35,16 +40,28 @@ final class Groups implements AutoCloseable {
 
     /// The place is free again once its loop has ended.
     synchronized Place join(String name, Consumer<Throwable> onFailure) {
-        Group group = groups.stream().filter(Group::hasRoom).findFirst().orElseGet(this::addGroup);
-        NetworkThreads lanes = hasOwnConnections ? threads.withUrgentLanesOn(group.thread) : group.lanes;
+        Group group = groupWithRoom();
+        NetworkThreads lanes = group.size() < FEW ? group.lanes : group.laterLanes;
+        if (hasOwnConnections) lanes = threads.withUrgentLanesOn(group.thread).sharingQuestions();
         group.loops.add(group.thread.newLoop(name, onFailure));
         group.loops.getLast().keepInStepWith(group.loops.getFirst());
         return new Place(group.loops.getLast(), lanes);
     }
 
+    /// Groups grow past a few only once their threads could fill half of the cores.
+    private Group groupWithRoom() {
+        int cores = Runtime.getRuntime().availableProcessors();
+        int most = hasOwnConnections || groups.size() < Math.max(MANY / FEW, cores / 2) ? FEW : MANY;
+        return groups.stream()
+                .min(Comparator.comparingInt(Group::size))
+                .filter(group -> group.size() < most)
+                .orElseGet(this::addGroup);
+    }
+
     private Group addGroup() {
         SocketThread thread = urgent.next();
-        groups.add(new Group(thread, threads.withUrgentLanesOn(thread), new ArrayList<>()));
+        NetworkThreads lanes = threads.withUrgentLanesOn(thread);
+        groups.add(new Group(thread, lanes, lanes.sharingQuestions(), new ArrayList<>()));
         return groups.getLast();
     }
 

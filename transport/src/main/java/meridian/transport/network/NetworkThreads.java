@@ -25,7 +25,9 @@ public final class NetworkThreads implements AutoCloseable {
     private final IoThreads watchers;
     private final IoThreads lobby;
     private final @Nullable EventLoop urgent;
-    private final SharedConnections onUrgent = new SharedConnections();
+    private final @Nullable EventLoop asking;
+    private final SharedConnections onUrgent;
+    private final SharedConnections onAsking = new SharedConnections();
 
     /// Sized to this machine.
     public NetworkThreads() {
@@ -43,9 +45,12 @@ public final class NetworkThreads implements AutoCloseable {
         watchers = new IoThreads("io-watchers", width);
         lobby = new IoThreads("io-lobby", 2 * width);
         urgent = null;
+        asking = null;
+        onUrgent = new SharedConnections();
     }
 
-    private NetworkThreads(NetworkThreads shared, EventLoop urgent) {
+    private NetworkThreads(
+            NetworkThreads shared, @Nullable EventLoop urgent, SharedConnections onUrgent, @Nullable EventLoop asking) {
         votes = shared.votes;
         gateways = shared.gateways;
         results = shared.results;
@@ -55,12 +60,19 @@ public final class NetworkThreads implements AutoCloseable {
         watchers = shared.watchers;
         lobby = shared.lobby;
         this.urgent = urgent;
+        this.onUrgent = onUrgent;
+        this.asking = asking;
     }
 
     /// The same threads, but with the lanes that a payment waits for on this one, where the gateways that are given
     /// the result share their connections. Only the original is closed.
     public NetworkThreads withUrgentLanesOn(SocketThread thread) {
-        return new NetworkThreads(this, thread.eventLoop());
+        return new NetworkThreads(this, thread.eventLoop(), new SharedConnections(), null);
+    }
+
+    /// The same urgent lanes, for gateways that also share their connections for questions, on one of those threads.
+    public NetworkThreads sharingQuestions() {
+        return new NetworkThreads(this, urgent, onUrgent, queries.next());
     }
 
     /// The thread of the votes lanes between nodes.
@@ -74,6 +86,7 @@ public final class NetworkThreads implements AutoCloseable {
     }
 
     SharedConnections sharedOn(EventLoop thread) {
+        if (thread.equals(asking)) return onAsking;
         return thread.equals(urgent) ? onUrgent : new SharedConnections();
     }
 
@@ -93,7 +106,7 @@ public final class NetworkThreads implements AutoCloseable {
             case VOTES -> votes.eventLoop();
             case DATA -> data.next();
             case BULK -> bulk.next();
-            case QUERIES -> queries.next();
+            case QUERIES -> asking != null ? asking : queries.next();
         };
     }
 

@@ -44,7 +44,7 @@ final class Sandbox implements AutoCloseable {
     Roster roster;
 
     private final SocketThread shared = new SocketThread("gateways");
-    private final NetworkThreads sharedLanes = threads.withUrgentLanesOn(shared);
+    private final NetworkThreads sharedLanes = threads.withUrgentLanesOn(shared).sharingQuestions();
     private final List<TlsNetwork> networks = new ArrayList<>();
 
     record Delivery(Peer from, Message message) {}

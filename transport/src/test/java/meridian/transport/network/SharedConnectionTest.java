@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
@@ -83,6 +84,19 @@ class SharedConnectionTest {
         for (int i = 0; i < 900; i++) b.send(tenants.get(i % 3).network.self(), numbered(i));
         for (int i = 0; i < 900; i++)
             assertEquals(new Delivery(B, numbered(i)), tenants.get(i % 3).inbox.next());
+    }
+
+    @Test
+    void theirQuestionsShareOneMoreConnection() throws Exception {
+        for (int bank = 0; bank < 3; bank++) {
+            Tenant tenant = connected(bank);
+            var answer = new ClientMessage.Polled(bank, 1, 5, Hash.ZERO);
+            tenant.network.send(B, new ClientMessage.Poll(bank));
+            assertEquals(new Delivery(tenant.network.self(), new ClientMessage.Poll(bank)), atB.next());
+            b.send(tenant.network.self(), answer);
+            assertEquals(new Delivery(B, answer), tenant.inbox.next());
+        }
+        assertEquals(LANES + 1, b.connectionCount());
     }
 
     @Test
