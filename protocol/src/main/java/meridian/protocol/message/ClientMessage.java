@@ -134,9 +134,6 @@ public sealed interface ClientMessage extends Message {
     /// A member's first statement on a block leaves at once. A later one waits a little for another
     /// frame, unless the gateway says that its callers are waiting for that kind.
     record Subscribe(long epoch, boolean awaitsLocked, boolean awaitsCommits) implements ClientMessage {
-        /// With more banks than this, most batches hold one transfer, and frames are much of what they cost.
-        public static final int FEW_BANKS = 64;
-
         public Subscribe(long epoch) {
             this(epoch, true, true);
         }
@@ -219,7 +216,8 @@ public sealed interface ClientMessage extends Message {
         }
     }
 
-    /// A member's newest certificate: twice a second, and at once when it ends an epoch.
+    /// A member's newest certificate: twice a second, and at once when it ends an epoch. Among many banks, a COMMIT
+    /// stands in for it.
     record Certified(Certificate<Commit> certificate) implements ClientMessage {
         @Override
         public Lane lane() {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Roster implements Writable {
     public static final int MAX_BANKS = 4096;
 
+    /// With more banks than this, most batches hold one transfer, and frames are most of what a bank costs.
+    public static final int FEW_BANKS = 64;
+
     /// Before version 3 of the rules, when every bank governs.
     public static final int MAX_BANKS_BEFORE_THE_SWITCH = 1024;
 

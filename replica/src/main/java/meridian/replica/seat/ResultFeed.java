@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class ResultFeed {
     private static final int WAITING_BYTES_PER_BANK = 16 << 10;
     private static final Duration MAX_WAIT = Duration.ofSeconds(2);
-    private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration ANNOUNCE_INTERVAL = Duration.ofMillis(50);
+    private static final Duration EXPIRE_INTERVAL = Duration.ofMillis(500);
 
     /// More blocks than are ever executed ahead of finality.
     private static final int MAX_OPEN_HEIGHTS = 128;
@@ -52,7 +53,6 @@ final class ResultFeed {
     private volatile @Nullable Certificate<Commit> latest;
     private volatile boolean lacksVoters;
     private long view;
-    private long announcedHeight;
 
     ResultFeed(Loop loop, Network network, Stopwatch stopwatch) {
         this.stopwatch = stopwatch;
@@ -65,6 +65,7 @@ final class ResultFeed {
 
     void start() {
         loop.every(ANNOUNCE_INTERVAL, this::announce);
+        loop.every(EXPIRE_INTERVAL, subscribers::expire);
     }
 
     void receive(Peer.Gateway from, ClientMessage message) {
@@ -162,9 +163,6 @@ final class ResultFeed {
 
     private void announce() {
         Certificate<Commit> certificate = latest;
-        subscribers.expire();
-        if (certificate == null || certificate.statement().height() == announcedHeight) return;
-        announcedHeight = certificate.statement().height();
-        network.broadcast(subscribers.gateways(), new ClientMessage.Certified(certificate));
+        if (certificate != null) subscribers.announce(certificate);
     }
 }

@@ -17,11 +17,14 @@ final class Subscriber {
     private Subscribe wishes;
     private long renewedNanos;
     private long dueNanos;
+    private long newsNanos;
+    private long announcedHeight;
 
-    Subscriber(Peer.Gateway gateway, Network network, Subscribe wishes) {
+    Subscriber(Peer.Gateway gateway, Network network, Subscribe wishes, long newsNanos) {
         this.gateway = gateway;
         this.network = network;
         this.wishes = wishes;
+        this.newsNanos = newsNanos;
     }
 
     Peer.Gateway gateway() {
@@ -36,6 +39,18 @@ final class Subscriber {
         wishes = latest;
         renewedNanos = nowNanos;
         if (waiting.stream().anyMatch(this::isAwaited)) flush();
+    }
+
+    void hasNews(long nowNanos) {
+        newsNanos = nowNanos;
+    }
+
+    /// Whether it is due the certificate of this height, having had no news for so long. The caller then sends it.
+    boolean takesAnnouncement(long height, long quietNanos, long nowNanos) {
+        if (height == announcedHeight || nowNanos - newsNanos < quietNanos) return false;
+        announcedHeight = height;
+        if (quietNanos > 0) newsNanos = nowNanos;
+        return true;
     }
 
     boolean hasWaiting() {

@@ -1,6 +1,7 @@
 package meridian.replica.seat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -9,10 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.ClientMessage.Subscribe;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.vote.Certificate;
+import meridian.protocol.vote.Commit;
 
 /// The gateways that want this member's results, by bank. Confined to the results loop.
 final class Subscribers {
@@ -25,6 +30,8 @@ final class Subscribers {
     /// Among many banks, for a COMMIT that only confirms what the gateway has been told. Most then meet a small bank's
     /// next frame.
     private static final long CONFIRMATION_LINGER_NANOS = 7 * LINGER_NANOS;
+
+    private static final long NEWS_NANOS = Duration.ofMillis(480).toNanos();
 
     private final Loop loop;
     private final Network network;
@@ -39,7 +46,8 @@ final class Subscribers {
     void renew(Peer.Gateway gateway, Subscribe wishes) {
         var ofBank = byBank.computeIfAbsent(gateway.bank(), _ -> new LinkedHashMap<>());
         Subscriber known = ofBank.get(gateway);
-        Subscriber subscriber = known == null ? new Subscriber(gateway, network, wishes) : known;
+        Subscriber subscriber =
+                known == null ? new Subscriber(gateway, network, wishes, loop.nanoTime() - NEWS_NANOS) : known;
         subscriber.renew(wishes, loop.nanoTime());
         ofBank.putLast(gateway, subscriber);
         if (ofBank.size() > MAX_PER_BANK) ofBank.pollFirstEntry();
@@ -53,7 +61,7 @@ final class Subscribers {
     }
 
     boolean areMany() {
-        return byBank.size() > Subscribe.FEW_BANKS;
+        return byBank.size() > Roster.FEW_BANKS;
     }
 
     Collection<Subscriber> of(int bank) {
@@ -61,15 +69,25 @@ final class Subscribers {
         return ofBank == null ? List.of() : ofBank.values();
     }
 
-    List<Peer.Gateway> gateways() {
-        return byBank.values().stream()
-                .flatMap(ofBank -> ofBank.keySet().stream())
-                .toList();
+    /// Sends the certificate to each gateway that has had no news for nearly half a second, or to all if it ends an
+    /// epoch. Each has its own time, so no bank's results wait behind a frame for every other.
+    void announce(Certificate<Commit> certificate) {
+        Commit commit = certificate.statement();
+        long nowNanos = loop.nanoTime();
+        var due = new ArrayList<Peer.Gateway>();
+        for (var ofBank : byBank.values()) {
+            for (Subscriber each : ofBank.values()) {
+                if (each.takesAnnouncement(commit.height(), commit.endsEpoch() ? 0 : NEWS_NANOS, nowNanos))
+                    due.add(each.gateway());
+            }
+        }
+        network.broadcast(due, new ClientMessage.Certified(certificate));
     }
 
     /// @param onlyConfirms it is a COMMIT that follows this member's locked OUTCOME
     void push(Subscriber to, Executed.Push push, boolean onlyConfirms) {
         to.add(push, loop.nanoTime() + (onlyConfirms && areMany() ? CONFIRMATION_LINGER_NANOS : LINGER_NANOS));
+        if (areMany() && push.signed().statement() instanceof Commit) to.hasNews(loop.nanoTime());
         if (to.hasWaiting() && lingering.add(to) && lingering.size() == 1) loop.after(LINGER_NANOS, this::flushDue);
     }
 

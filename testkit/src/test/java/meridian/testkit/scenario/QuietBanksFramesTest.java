@@ -38,6 +38,8 @@ class QuietBanksFramesTest {
         consortium.network().meter((message, _) -> frames.merge(message.getClass(), 1, Integer::sum));
         consortium.runFor(ofMillis(500));
         double results = frames.getOrDefault(ClientMessage.Executed.class, 0);
+        int announcements = frames.getOrDefault(ClientMessage.Certified.class, 0);
+        assertEquals(0, announcements, "certificates sent to banks that have just had COMMITs");
         int batches = frames.getOrDefault(ClientMessage.Submit.class, 0);
         traffic.stop();
         traffic.pending().forEach(consortium::awaitCertificate);

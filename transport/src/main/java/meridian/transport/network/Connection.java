@@ -24,6 +24,7 @@ import javax.net.ssl.SSLException;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Lane;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.transport.io.IoThreads;
@@ -37,21 +38,10 @@ final class Connection extends ByteToMessageDecoder {
 
     private static final System.Logger LOG = System.getLogger(Connection.class.getName());
 
-    /// Silence is counted in ticks and not in time, so that a pause of our own is not held against the peer.
-    private static final long TICK_MILLIS = 500;
-
-    private static final int SILENT_TICKS = 6;
-
     private static final long UNHURRIED_MILLIS = 100;
 
     /// After a larger read more may be waiting, and a pause would pile it up at the sender.
     private static final int TRICKLE_BYTES = 16 << 10;
-
-    private static final int HANDSHAKE_TICKS = 20;
-
-    /// A watcher gives way to the other processes of its host, and may not run for seconds. No payment waits for it,
-    /// and a new handshake for each of its links would keep it starved.
-    private static final int WATCHER_TICKS = 40;
 
     /// A gateway sends batches but no blocks, and each bank may have several connections half read.
     private static final int GATEWAY_MESSAGE_BYTES = 4 * Limits.BATCH_BYTES;
@@ -66,14 +56,13 @@ final class Connection extends ByteToMessageDecoder {
     private final Channel channel;
     private final SslHandler tls;
     private final Streams streams;
+    private final Silence silence = new Silence();
     private volatile @Nullable String closeReason;
     private volatile @Nullable Future<?> ticker;
     private @Nullable PublicKey peerKey;
-    private int silentTicks;
     private long readBytes;
     private int writing;
     private boolean greeted;
-    private boolean wrote;
     private boolean flushPlanned;
     private boolean answered;
     private boolean moving;
@@ -143,7 +132,7 @@ final class Connection extends ByteToMessageDecoder {
 
     @SuppressWarnings("FutureReturnValueIgnored") // A void promise sends its failure to exceptionCaught.
     private void write(ByteBuffer frame) {
-        wrote = true;
+        silence.wrote();
         channel.write(Unpooled.wrappedBuffer(frame.array(), frame.arrayOffset(), frame.limit()), channel.voidPromise());
     }
 
@@ -184,8 +173,8 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void startTicking() {
-        ticker =
-                channel.eventLoop().scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ticker = channel.eventLoop()
+                .scheduleWithFixedDelay(this::tick, Silence.TICK_MILLIS, Silence.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void stopTicking() {
@@ -194,22 +183,24 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void tick() {
-        if (!greeted) {
-            if (isSilentFor(HANDSHAKE_TICKS)) close("silent: the peer did not finish the handshake");
-            return;
-        }
-        if (channel.config().isAutoRead() && isSilentFor(SILENT_TICKS)) {
-            close("silent: nothing heard for " + (silentTicks - 1) * TICK_MILLIS + " ms");
-        } else if (wrote || !channel.isWritable()) {
-            wrote = false;
-        } else {
+        Silence.Limit limit = silenceLimit();
+        silence.tick(!greeted || channel.config().isAutoRead());
+        if (silence.isPeerGone(limit)) {
+            close(
+                    greeted
+                            ? "silent: nothing heard for " + silence.unheardMillis() + " ms"
+                            : "silent: the peer did not finish the handshake");
+        } else if (greeted && silence.owesPing(limit) && channel.isWritable()) {
             send(Frames.ping());
+            silence.pinged();
         }
     }
 
-    /// Counts one more tick.
-    private boolean isSilentFor(int usualTicks) {
-        return ++silentTicks > usualTicks && (silentTicks > WATCHER_TICKS || !hasWatcher());
+    private Silence.Limit silenceLimit() {
+        if (hasWatcher()) return Silence.Limit.WATCHER;
+        if (!greeted) return Silence.Limit.HANDSHAKE;
+        boolean isAmongMany = handshake.endpoint().directory().roster().banks().size() > Roster.FEW_BANKS;
+        return handshake.fromGateway() && isAmongMany ? Silence.Limit.SPARING : Silence.Limit.USUAL;
     }
 
     private boolean hasWatcher() {
@@ -241,7 +232,7 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-        if (greeted) silentTicks = 0; // Any byte counts: a large frame may take long on a slow link.
+        if (greeted) silence.heard(); // Any byte counts: a large frame may take long on a slow link.
         if (bytes instanceof ByteBuf read) readBytes += read.readableBytes();
         super.channelRead(context, bytes);
         if (greeted && channel.config().isAutoRead()) paceReading();
@@ -325,7 +316,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     private void open(Stream.Remote peer) {
-        silentTicks = 0;
+        silence.heard();
         greeted = true;
         streams.first().open(peer);
     }

@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import meridian.client.Basis;
 import meridian.protocol.message.ClientMessage.Subscribe;
+import meridian.protocol.roster.Roster;
 
 /// Which of a member's later statements on a block this gateway wants at once. The others wait a few milliseconds to
 /// share a frame, which saves a busy gateway two frames in three. A quiet one wants them all, but among many banks
@@ -45,7 +46,7 @@ public final class Wishes {
     /// Takes the length of the bank's chain. A late ledger makes a gateway send fewer batches. If that made it quiet,
     /// lateness would triple the members' frames, so a busy gateway stays so while it always has callers waiting.
     public void tick(long batches, int banks) {
-        isAmongMany = banks > Subscribe.FEW_BANKS;
+        isAmongMany = banks > Roster.FEW_BANKS;
         long now = clockNanos.getAsLong();
         boolean hasSentMany = batches - countedBatches >= BUSY_BATCHES;
         isBusy |= hasSentMany;
