@@ -145,3 +145,12 @@ tests:
       - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples: [{ labels: '{alertname="MeridianGatewayBackupStale", bank="B01"}', value: 1 }]
+  - name: a device that stays down alerts, and one that falters does not
+    interval: 1m
+    input_series:
+      - { series: 'meridian_key_available{instance="down"}', values: 1 1 0 0 0 }
+      - { series: 'meridian_key_available{instance="faltering"}', values: 1 1 1 1 0 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="MeridianKeyUnavailable", instance="down"}', value: 1 }]

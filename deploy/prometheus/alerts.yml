@@ -170,3 +170,10 @@ groups:
         annotations:
           summary: "The newest backup of the gateway of {{ $labels.bank }} on {{ $labels.instance }} is {{ $value | humanizeDuration }} old"
           runbook: docs/monitoring.md#meridiangatewaybackupstale
+      - alert: MeridianKeyUnavailable
+        expr: meridian_key_available == 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The device with the {{ $labels.key }} key of {{ $labels.instance }} does not sign"
+          runbook: docs/monitoring.md#meridiankeyunavailable

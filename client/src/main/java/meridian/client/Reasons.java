@@ -17,6 +17,9 @@ public final class Reasons {
     /// Refused or pending: this gateway's payment key was revoked, or has not been added.
     public static final String KEY_NOT_IN_FORCE = "key_not_in_force";
 
+    /// Refused or pending: the device that holds this gateway's payment key does not sign.
+    public static final String KEY_UNAVAILABLE = "key_unavailable";
+
     /// The ledger goes on, but for seconds has taken nothing of this bank's, or this gateway's index has not.
     public static final String CHAIN_STUCK = "chain_stuck";
 

@@ -1,5 +1,6 @@
 package meridian.node;
 
+import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -128,7 +129,9 @@ public final class NodeProcess implements AutoCloseable {
         network.start(ports.wrap(monitor.observing(replica)));
 
         // The ledger does not wait for what follows, which takes a cold JVM a good part of a second.
-        var metrics = new NodeMetrics(new Metrics(settings.data()), monitor, platform, disk.files(), network);
+        var series = new Metrics(settings.data());
+        series.watchKey(() -> identity, Tags.of("key", "identity"));
+        var metrics = new NodeMetrics(series, monitor, platform, disk.files(), network);
         var routes = NodeApi.routes(access, replica, monitor, metrics);
         Liveness.addTo(routes, () -> stills(platform));
         var http =

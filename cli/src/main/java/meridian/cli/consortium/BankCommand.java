@@ -31,6 +31,7 @@ public final class BankCommand extends CommandGroup {
             @Mixin BankOption bank,
             @Mixin Carriage carriage,
             @Mixin Carriage.Sequel sequel,
+            @Mixin KeyPlace place,
             @Option(
                             names = "--keep-old",
                             description =
@@ -39,7 +40,7 @@ public final class BankCommand extends CommandGroup {
             @Parameters(paramLabel = "KIND", description = "payment, gateway, treasury or governance")
                     Change.KeyKind kind)
             throws IOException, InterruptedException {
-        var rotation = new KeyRotation(bank.open());
+        var rotation = new KeyRotation(bank.open(), place);
         if (sequel.isAskedFor(carriage)) rotation.takeUp(kind);
         else if (carriage.isByFile()) rotation.signInto(carriage, kind);
         else orByFile(() -> rotation.rotate(kind, keepsOld));
@@ -59,7 +60,7 @@ public final class BankCommand extends CommandGroup {
                     + own.name() + " " + key + "'");
         }
         orByFile(() -> {
-            if (!carriage.isByFile()) new KeyRotation(own).replaceIfOnlyWayIn(revoked);
+            if (!carriage.isByFile()) new KeyRotation(own, new KeyPlace()).replaceIfOnlyWayIn(revoked);
             carriage.carry(own, new Change.RevokeKey(own.name(), revoked));
         });
         // Or a rotation by file would put it in force again.
@@ -74,12 +75,13 @@ public final class BankCommand extends CommandGroup {
             @Mixin BankOption bank,
             @Mixin Carriage carriage,
             @Mixin Carriage.Sequel sequel,
+            @Mixin KeyPlace place,
             @Parameters(paramLabel = "NODE") String node)
             throws IOException, InterruptedException {
         OwnBank own = bank.owning(node);
         if (sequel.isAskedFor(carriage)) new NodeChanges(own, node).takeUpIdentity();
-        else if (carriage.isByFile()) NodeChanges.signIdentityInto(carriage, own, node);
-        else orByFile(() -> new NodeChanges(own, node).rotateIdentity());
+        else if (carriage.isByFile()) NodeChanges.signIdentityInto(carriage, own, node, place);
+        else orByFile(() -> new NodeChanges(own, node).rotateIdentity(place));
     }
 
     @Command(

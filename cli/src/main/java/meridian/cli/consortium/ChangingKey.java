@@ -1,5 +1,7 @@
 package meridian.cli.consortium;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +12,7 @@ import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
 
 /// A key file that is being replaced. The new key is on disk, in a file ending in `.next`, before the ledger hears of
 /// it. So an interruption never loses a key that is in force, and running the command again finishes the job.
@@ -17,13 +20,30 @@ import meridian.transport.process.StartupException;
 /// If the file is a symbolic link into a vault, the link stays, and every secret is written beside its target.
 public record ChangingKey(Path file) {
     Signer next() throws IOException {
+        return next(new KeyPlace());
+    }
+
+    Signer next(KeyPlace place) throws IOException {
         Path next = sibling(".next");
         if (!hasNext()) {
             DurableFiles.delete(next);
-            return KeyFile.create(next);
+            return place.create(next, present());
         }
         DurableFiles.keep(next);
-        return KeyFile.read(next);
+        Signer left = KeyFile.read(next);
+        place.requireHere(left, next);
+        return left;
+    }
+
+    /// Null if the file is of no use, which is a good reason to replace it. One that names a device is mended instead.
+    private @Nullable Signer present() throws IOException {
+        try {
+            return KeyFile.read(file);
+        } catch (StartupException e) {
+            if (e.code().equals("exposed_secret")
+                    && Files.readString(file, ISO_8859_1).contains("pkcs11:")) throw e;
+            return null;
+        }
     }
 
     /// A full disk could make an earlier release leave an empty one, of which the ledger cannot have heard.

@@ -37,8 +37,10 @@ final class KeyRotation {
 
     private final OwnBank own;
     private final Cluster cluster;
+    private final KeyPlace place;
 
-    KeyRotation(OwnBank own) {
+    KeyRotation(OwnBank own, KeyPlace place) {
+        this.place = place;
         this.own = own;
         this.cluster = own.cluster();
     }
@@ -57,8 +59,8 @@ final class KeyRotation {
             if (!keepsOld) requireGatewaysToRead(other);
             Terminal.note("The " + Json.nameOf(other) + " key is not in force, so it is replaced too");
         }
-        PublicKey otherKey = takesOther ? replace(other, keepsOld) : null;
-        PublicKey adopted = replace(kind, keepsOld);
+        PublicKey otherKey = takesOther ? replace(other, keepsOld, new KeyPlace()) : null;
+        PublicKey adopted = replace(kind, keepsOld, place);
         if (otherKey != null) finish(otherKey, other, keepsOld);
         if (!isOnlyOne) finish(adopted, kind, keepsOld);
     }
@@ -70,7 +72,7 @@ final class KeyRotation {
         Terminal.note("That is the only gateway key, so a new one is made first. Give " + own.keyFile(kind)
                 + " to any gateway that reads a copy");
         try {
-            var _ = replace(kind, false);
+            var _ = replace(kind, false, place);
             var _ = reloadGateways(kind);
         } catch (CommandFailure failure) {
             Terminal.note("It is revoked without one, since " + failure.getMessage());
@@ -89,7 +91,7 @@ final class KeyRotation {
             throw new CommandFailure("the key in " + key.nextFile() + " is in force; take it up with --enacted");
         if (inForce.size() == Bank.MAX_KEYS_OF_A_KIND)
             throw new CommandFailure("two keys of that kind are in force; see 'meridian bank revoke-key'");
-        file.carry(own, addition(kind, key.next()));
+        file.carry(own, addition(kind, key.next(place)));
         Carriage.Sequel.announce(
                 own.isOffline() && !isOnlyOne(kind)
                         ? "in the bank's folder, with " + key.nextFile() + " moved beside the key there, and"
@@ -156,7 +158,8 @@ final class KeyRotation {
     }
 
     /// Returns the key that is then in the file and in force.
-    private PublicKey replace(Change.KeyKind kind, boolean keepsOld) throws IOException, InterruptedException {
+    private PublicKey replace(Change.KeyKind kind, boolean keepsOld, KeyPlace where)
+            throws IOException, InterruptedException {
         if (kind == Change.KeyKind.PAYMENT) SaltFile.keep(own.name(), own.keyFile(kind));
         var key = new ChangingKey(own.keyFile(kind));
         if (kind != Change.KeyKind.GOVERNANCE) dropNextUnlessInForce(key, kind);
@@ -166,7 +169,7 @@ final class KeyRotation {
             Terminal.note("Finishing the last rotation, whose old key is still in force");
             return held;
         }
-        Signer fresh = key.next();
+        Signer fresh = key.next(where);
         if (!inForce(kind).contains(fresh.key())) {
             boolean earlierRotationUnfinished = inForce(kind).size() == Bank.MAX_KEYS_OF_A_KIND;
             if (earlierRotationUnfinished && keepsOld) throw twoInForce();

@@ -82,13 +82,14 @@ final class NodeChanges {
     }
 
     /// Makes the new key, and signs the act that names it. Run again, it signs for the same key.
-    static void signIdentityInto(Carriage file, OwnBank own, String name) throws IOException, InterruptedException {
+    static void signIdentityInto(Carriage file, OwnBank own, String name, KeyPlace place)
+            throws IOException, InterruptedException {
         file.requireNewFile();
         var _ = KeyFile.read(own.governanceKey());
         ChangingKey key = own.isOffline()
                 ? new ChangingKey(own.folder().resolve(name + ".identity.key"))
                 : new NodeChanges(own, name).identityKey();
-        file.carry(own, new Change.ReplaceNodeKey(name, ProvenKey.of(key.next(), name, own.domain())));
+        file.carry(own, new Change.ReplaceNodeKey(name, ProvenKey.of(key.next(place), name, own.domain())));
         Carriage.Sequel.announce(
                 own.isOffline()
                         ? "in the bank's folder, with " + key.nextFile() + " moved to " + name
@@ -137,7 +138,7 @@ final class NodeChanges {
         return new ChangingKey(NodeSettings.read(cluster.settingsOf(node)).identityKey());
     }
 
-    void rotateIdentity() throws IOException, InterruptedException {
+    void rotateIdentity(KeyPlace place) throws IOException, InterruptedException {
         ChangingKey key = identityKey();
         // Before anything changes, since the key on trial may be the one in force.
         PublicKey listed =
@@ -148,7 +149,7 @@ final class NodeChanges {
             OwnNodes.requireProgress(cluster);
             if (key.isLost()) new FormerKeyFiles(key.file()).add(listed);
         }
-        Signer fresh = key.next();
+        Signer fresh = key.next(place);
         Predicate<Node> isListed = shown -> shown.identityKey().equals(fresh.key());
         switchOver(
                 new Change.ReplaceNodeKey(node.name(), ProvenKey.of(fresh, node.name(), own.domain())),

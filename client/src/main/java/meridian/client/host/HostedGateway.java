@@ -25,6 +25,7 @@ import meridian.client.store.BackupStatus;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
@@ -32,6 +33,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Roster;
+import meridian.transport.device.DeviceKey;
 import meridian.transport.loop.SocketLoop;
 import meridian.transport.network.TlsNetwork;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,7 @@ public final class HostedGateway implements AutoCloseable {
             SignatureScheme scheme,
             Executor signers,
             EvidenceThread evidence) {
+        tryOutKeys(config);
         var genesis = config.genesis();
         int bank = config.bank();
         data = config.data();
@@ -112,6 +115,15 @@ public final class HostedGateway implements AutoCloseable {
         backups.start(store);
         days.resume();
         if (!known.equals(given)) loop.post(() -> dialInTurn(false));
+    }
+
+    private static void tryOutKeys(GatewayConfig config) {
+        DeviceKey.tryOut(config.gatewayKey());
+        try {
+            DeviceKey.tryOut(config.paymentKey());
+        } catch (KeyUnavailableException _) {
+            // It serves reads, and pays once the device is back.
+        }
     }
 
     public Gateway gateway() {
@@ -173,6 +185,7 @@ public final class HostedGateway implements AutoCloseable {
     /// key that is not in force.
     public synchronized void useGatewayKey(Signer key) {
         if (closed || key.key().equals(gatewayKey)) return;
+        DeviceKey.tryOut(key);
         network.close();
         gatewayKey = key.key();
         network = connect.apply(key, known);

@@ -1,5 +1,7 @@
 package meridian.client.post;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import meridian.client.core.Gateway;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.flow.Mailbox;
 import meridian.protocol.flow.TokenBucket;
@@ -45,7 +48,9 @@ public final class Post {
     private final Mailbox<Peer.Node> mailbox;
     private final Map<Integer, Correspondent> banks = new LinkedHashMap<>();
     private final Map<Peer.Node, TokenBucket> strangers = new HashMap<>();
-    private OwnKey key;
+    /// Null until the payment key has signed one.
+    private @Nullable OwnKey key;
+
     private long keyMadeNanos;
     private long standingBytes;
 
@@ -61,7 +66,7 @@ public final class Post {
         domain = gateway.post().domain();
         relays = new Relays(gateway, loop);
         mailbox = new Mailbox<>(loop, MAILBOX_BYTES, Duration.ofSeconds(2));
-        key = newKey();
+        renewKey();
     }
 
     /// Begins to listen. Any thread may call it.
@@ -78,7 +83,7 @@ public final class Post {
         Correspondent to = correspondent(bank);
         if (standingBytes >= MAX_STANDING_BYTES || !to.add(letter)) return null;
         standingBytes += letter.weight();
-        to.callIfNeeded(key.card());
+        if (key != null) to.callIfNeeded(key.card());
         return letter;
     }
 
@@ -98,7 +103,7 @@ public final class Post {
     }
 
     private void receive(Peer.Node relay, Carry carry) {
-        if (!gateway.hasProvenRoster() || !gateway.roster().hasBank(carry.bank())) return;
+        if (key == null || !gateway.hasProvenRoster() || !gateway.roster().hasBank(carry.bank())) return;
         Correspondent from = correspondent(carry.bank());
         try {
             switch (Reader.decode(carry.parcel().array(), Parcel.VARIANTS::read)) {
@@ -123,7 +128,7 @@ public final class Post {
 
     private boolean meet(Peer.Node relay, Correspondent from, Card card) {
         if (!admitsStranger(relay, from) || !card.isInForce(gateway.roster()) || !card.isSigned(domain)) return false;
-        OwnKey.Keys keys = key.with(card);
+        OwnKey.Keys keys = requireNonNull(key).with(card);
         if (keys != null) from.open(new Line(loop, relays, card, keys, relay));
         return keys != null;
     }
@@ -138,15 +143,15 @@ public final class Post {
     }
 
     private void greet(Peer.Node relay, int bank, long box, boolean isCall) {
-        relays.send(relay, bank, box, new Parcel.Greeting(key.card(), isCall));
+        relays.send(relay, bank, box, new Parcel.Greeting(requireNonNull(key).card(), isCall));
     }
 
     private void tick() {
         boolean isOld = loop.nanoTime() - keyMadeNanos > KEY_LIFE_NANOS;
-        if (isOld || !key.card().paymentKey().equals(gateway.post().signer().key())) {
-            key = newKey();
-            banks.values().forEach(Correspondent::closeLines);
-        }
+        if (key == null
+                || isOld
+                || !key.card().paymentKey().equals(gateway.post().signer().key())) renewKey();
+        if (key == null) return;
         relays.listen(key.card().box());
         for (Correspondent bank : banks.values()) {
             bank.tick(gateway.roster());
@@ -154,9 +159,14 @@ public final class Post {
         }
     }
 
-    private OwnKey newKey() {
-        keyMadeNanos = loop.nanoTime();
-        return new OwnKey(gateway.bank(), domain, gateway.post().signer(), random);
+    private void renewKey() {
+        try {
+            key = new OwnKey(gateway.bank(), domain, gateway.post().signer(), random);
+            keyMadeNanos = loop.nanoTime();
+            banks.values().forEach(Correspondent::closeLines);
+        } catch (KeyUnavailableException _) {
+            // The last one serves until the device is back.
+        }
     }
 
     private Correspondent correspondent(int bank) {

@@ -12,9 +12,11 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import meridian.client.ActRefusedException;
 import meridian.client.GatewayStatus;
+import meridian.client.Reasons;
 import meridian.client.core.Gateway;
 import meridian.gateway.access.Scope;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Roster;
@@ -22,6 +24,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
+import meridian.transport.device.DeviceKey;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +111,11 @@ final class ContinuityRoutes {
 
     private static Signer read(Path file) {
         try {
-            return KeyFile.read(file);
+            Signer key = KeyFile.read(file);
+            DeviceKey.tryOut(key);
+            return key;
+        } catch (KeyUnavailableException e) {
+            throw new HttpError(409, Reasons.KEY_UNAVAILABLE, String.valueOf(e.getMessage()));
         } catch (StartupException e) {
             throw new HttpError(409, e.code(), String.valueOf(e.getMessage()));
         }

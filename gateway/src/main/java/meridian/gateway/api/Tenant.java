@@ -69,6 +69,7 @@ public final class Tenant {
         this.writes = metrics.latency("gateway.write", "From an HTTP write to its answer", bank);
         metrics.stages("gateway.stage", Stage.AT_GATEWAY, bank, hosted.gateway()::stages);
         metrics.watch(hosted.network(), bank);
+        metrics.watchKey(hosted.gateway().post()::signer, bank.and("key", "payment"));
         for (Status status : Status.values()) {
             Tags tags = bank.and("status", status.label());
             metrics.counter("gateway.outcomes", "Answers to HTTP writes", tags, () -> outcomes.get(status.ordinal()));

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import meridian.client.Reservation;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -100,11 +101,18 @@ final class Notary {
 
     private void sign() {
         nextSigningNanos = loop.nanoTime() + TICK_NANOS;
-        List<SignedVerdict> signed = SignedVerdict.signAll(
-                gateway.bank(),
-                unsigned.stream().map(Due::word).toList(),
-                gateway.post().domain(),
-                gateway.post().signer());
+        List<SignedVerdict> signed;
+        try {
+            signed = SignedVerdict.signAll(
+                    gateway.bank(),
+                    unsigned.stream().map(Due::word).toList(),
+                    gateway.post().domain(),
+                    gateway.post().signer());
+        } catch (KeyUnavailableException _) {
+            // The bank is then silent, so each payer gives up at its deadline.
+            unsigned.clear();
+            return;
+        }
         for (int i = 0; i < signed.size(); i++) {
             byte[] letter = Note.encode(new Note.Answer(signed.get(i)));
             for (Line line : unsigned.get(i).lines) line.reply(letter);

@@ -11,13 +11,14 @@ import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.KeyFile;
 import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 
 /// Keeps a bank's [SaltKeys] beside its payment key, a line for each. Where there is no such file, the secret is
 /// derived from the payment key, so gateways that share that key agree with no further step. The file is what lets the
 /// secret outlive the key. A key that replaces another has the same lines in its own file, for a gateway that gets
-/// nothing else.
+/// nothing else. Nothing is derived from the name of a key in a device, which is no secret.
 public final class SaltFile {
     private static final System.Logger LOG = System.getLogger(SaltFile.class.getName());
     private static final String PREFIX = "meridian-salt/1 ";
@@ -65,7 +66,13 @@ public final class SaltFile {
         }
         secrets.addAll(secretsIn(paymentKey, 1));
         // Another gateway may have been given this key alone, and seal with that.
-        secrets.add(derivedFrom(paymentKey));
+        if (!KeyFile.namesDevice(paymentKey)) secrets.add(derivedFrom(paymentKey));
+        if (secrets.isEmpty()) {
+            throw new StartupException(
+                    "bad_key_file",
+                    paymentKey + " names a key in a device, so the bank's " + file.getFileName()
+                            + " must be beside it");
+        }
         return List.copyOf(secrets);
     }
 

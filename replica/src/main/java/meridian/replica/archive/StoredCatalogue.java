@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -181,9 +182,17 @@ final class StoredCatalogue {
         return Stream.concat(some.stream(), more.stream()).distinct().toList();
     }
 
+    private Signature signatureOf(Page page) throws ObjectStoreException {
+        try {
+            return domain.sign(identity, page);
+        } catch (KeyUnavailableException e) {
+            throw new ObjectStoreException("cannot sign " + nameOf(page.first()) + ": " + e.getMessage());
+        }
+    }
+
     private void put(Page page) throws ObjectStoreException {
         long first = page.first();
-        byte[] bytes = new Writer().put(page).put(domain.sign(identity, page)).toBytes();
+        byte[] bytes = new Writer().put(page).put(signatureOf(page)).toBytes();
         store.put(nameOf(first), bytes.length, () -> new ByteArrayInputStream(bytes));
         if (!Arrays.equals(bytes, store.get(nameOf(first), 0, bytes.length + 1))) {
             throw new ObjectStoreException(nameOf(first) + " did not come back as it was written");

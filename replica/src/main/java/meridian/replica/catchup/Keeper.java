@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.FollowMessage.Pledge;
 import meridian.protocol.roster.Node;
@@ -111,9 +112,13 @@ final class Keeper {
         Upkeep started = upkeep;
         if (started == null || retention() != Retention.ARCHIVE) return null;
         long height = started.pledgeableHeight();
-        if (own == null || own.height() != height)
-            own = pledges.sign(identity, context.self().name(), height);
-        return own;
+        try {
+            if (own == null || own.height() != height)
+                own = pledges.sign(identity, context.self().name(), height);
+            return own;
+        } catch (KeyUnavailableException _) {
+            return null;
+        }
     }
 
     void onPledge(Peer.Node from, Pledge pledge) {

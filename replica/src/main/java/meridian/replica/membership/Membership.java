@@ -27,6 +27,7 @@ import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
@@ -133,7 +134,7 @@ public final class Membership implements Part {
 
     @Override
     public void start() {
-        loop.every(TICK, this::tick);
+        loop.every(TICK, this::tickAsFarAsTheKeyAllows);
     }
 
     @Override
@@ -218,6 +219,15 @@ public final class Membership implements Part {
         watch.watch(committee, height);
         planner.clear();
         ticksWanting = roundsHeld = roundsOrdered = 0;
+    }
+
+    /// While the identity key's device fails, this node's words are lost as on a bad link. It still votes.
+    private void tickAsFarAsTheKeyAllows() {
+        try {
+            tick();
+        } catch (KeyUnavailableException _) {
+            // The key has logged why.
+        }
     }
 
     private void tick() {

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import meridian.protocol.crypto.Signer;
 import meridian.protocol.json.Json;
 import meridian.protocol.message.Lane;
 import meridian.protocol.stage.Stage;
@@ -118,6 +119,14 @@ public final class Metrics {
     /// Gauges whose tags come and go.
     public MultiGauge gauges(String name, String help) {
         return MultiGauge.builder("meridian." + name).description(help).register(registry);
+    }
+
+    public void watchKey(Supplier<Signer> key, Tags tags) {
+        gauge(
+                "key.available",
+                "0 while the key's device does not sign",
+                tags,
+                () -> key.get().isAvailable() ? 1 : 0);
     }
 
     public void watch(TlsNetwork network, Tags tags) {

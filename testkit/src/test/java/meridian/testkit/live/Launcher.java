@@ -40,7 +40,13 @@ public final class Launcher {
 
     static Result runWith(Map<String, String> environment, Object... arguments)
             throws IOException, InterruptedException {
-        var command = new ArrayList<>(List.of(SCRIPT.toString()));
+        return runProgram(environment, SCRIPT.toString(), arguments);
+    }
+
+    /// Runs any other program.
+    public static Result runProgram(Map<String, String> environment, String program, Object... arguments)
+            throws IOException, InterruptedException {
+        var command = new ArrayList<>(List.of(program));
         for (Object argument : arguments) command.add(argument.toString());
         Path out = Files.createTempFile("meridian", ".out");
         Path err = Files.createTempFile("meridian", ".err");

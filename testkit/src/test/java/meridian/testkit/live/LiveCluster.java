@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
+import meridian.cli.cluster.ClusterFile;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Processes;
 import meridian.gateway.access.Scope;
@@ -99,6 +100,10 @@ public final class LiveCluster implements AutoCloseable {
         return send(request(bank, path).POST(BodyPublishers.ofString(body)));
     }
 
+    Reply post(ClusterFile.Entry gateway, String path, String body) throws IOException, InterruptedException {
+        return send(ClusterHttp.request(gateway, path, PATIENCE).POST(BodyPublishers.ofString(body)));
+    }
+
     /// The same, for an answer that is no JSON.
     String postForText(String bank, String path, String body) throws IOException, InterruptedException {
         var request = request(bank, path).POST(BodyPublishers.ofString(body));
@@ -115,6 +120,11 @@ public final class LiveCluster implements AutoCloseable {
 
     public Reply get(String bank, String path) throws IOException, InterruptedException {
         return send(request(bank, path));
+    }
+
+    String metricsOf(String process) throws IOException, InterruptedException {
+        var request = ClusterHttp.request(cluster.process(process), "/metrics", PATIENCE);
+        return http.send(request.build(), BodyHandlers.ofString()).body();
     }
 
     public String balance(String account) throws IOException, InterruptedException {

@@ -14,11 +14,15 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
+import meridian.transport.device.DeviceKey;
+import meridian.transport.device.DeviceUri;
 
 /// One private key in a file that only its owner can read: a line of `meridian-key/1` and the seed in hexadecimal.
+/// Or the name of one in a device: `meridian-pkcs11/1`, the public key and a [DeviceUri].
 /// Further lines are for secrets that must travel with the key.
 public final class KeyFile {
     private static final String PREFIX = "meridian-key/1 ";
+    private static final String DEVICE_PREFIX = "meridian-pkcs11/1 ";
     private static final int MOST_INHERITED = 64;
 
     private KeyFile() {}
@@ -36,8 +40,21 @@ public final class KeyFile {
         return Ed25519.SCHEME.signer(seed);
     }
 
+    /// Names the key at `uri`, which the device makes if the URI has no `object`. The file must not exist.
+    public static Signer createIn(DeviceUri uri, String newLabel, Path file) {
+        DeviceKey key = DeviceKey.obtain(uri, () -> SecretFiles.read(uri.pinFile()), newLabel);
+        DeviceKey.tryOut(key);
+        SecretFiles.create(file, DEVICE_PREFIX + key.key() + " " + key.uri());
+        return key;
+    }
+
+    /// Calls no device.
     public static Signer read(Path file) {
         return parse(SecretFiles.read(file).lines().findFirst().orElse(""), file);
+    }
+
+    public static boolean namesDevice(Path file) {
+        return SecretFiles.read(file).startsWith(DEVICE_PREFIX);
     }
 
     /// The key, and then those of its further lines: see [#inherit].
@@ -63,12 +80,21 @@ public final class KeyFile {
     }
 
     private static Stream<String> keyLines(Path file) {
-        return SecretFiles.read(file).lines().filter(line -> line.startsWith(PREFIX));
+        return SecretFiles.read(file).lines().filter(line -> line.startsWith(PREFIX) || line.startsWith(DEVICE_PREFIX));
+    }
+
+    private static Signer inDevice(String name) {
+        String[] words = name.strip().split("\\s+", 2);
+        MalformedException.require(words.length == 2, "a public key and a URI follow " + DEVICE_PREFIX.strip());
+        DeviceUri uri = DeviceUri.parse(words[1]);
+        return DeviceKey.named(PublicKey.fromHex(words[0]), uri, () -> SecretFiles.read(uri.pinFile()));
     }
 
     private static Signer parse(String line, Path file) {
         try {
-            MalformedException.require(line.startsWith(PREFIX), "it does not begin with " + PREFIX.strip());
+            if (line.startsWith(DEVICE_PREFIX)) return inDevice(line.substring(DEVICE_PREFIX.length()));
+            MalformedException.require(
+                    line.startsWith(PREFIX), "it does not begin with " + PREFIX + "or " + DEVICE_PREFIX.strip());
             String seed = line.substring(PREFIX.length());
             return Ed25519.SCHEME.signer(
                     Bytes.fromHex(seed, SignatureScheme.SEED_BYTES).array());

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
 import meridian.client.Reservation;
@@ -148,9 +149,14 @@ public final class Guests {
             if (probe > probed) {
                 probed = probe;
                 repliedThrough.clear();
-                reply = signed(line.repeat());
+                reply = null;
+                sign(line.repeat(), letter -> {
+                    reply = letter;
+                    for (Peer.Node member : repliedThrough)
+                        environment.network().send(member, letter);
+                });
             }
-            if (reply != null && probe == probed && repliedThrough.add(carrier))
+            if (probe == probed && repliedThrough.add(carrier) && reply != null)
                 environment.network().send(carrier, reply);
         }
 
@@ -213,12 +219,12 @@ public final class Guests {
         }
 
         private void carry(Line.Frame frame) {
-            if (!isClosed) environment.network().send(route, signed(frame));
+            if (!isClosed) sign(frame, letter -> environment.network().send(route, letter));
         }
 
-        private ClientMessage.Relay signed(Line.Frame frame) {
+        private void sign(Line.Frame frame, Consumer<ClientMessage.Relay> then) {
             var kind = fitness.isStalled() ? Letter.Kind.STALLED : Letter.Kind.REPLY;
-            return tenure.sign(new Letter(kind, opening, spare, number, serial, frame, restartHeight)::signed);
+            tenure.sign(new Letter(kind, opening, spare, number, serial, frame, restartHeight)::signed, then);
         }
 
         void close() {

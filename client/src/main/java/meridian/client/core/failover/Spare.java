@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
@@ -264,23 +265,29 @@ public final class Spare {
     }
 
     private void carry(long number, Line.Frame frame) {
-        if (number == lineNumber && route != null && opening != null)
-            environment.network().send(route, signed(Letter.Kind.FORWARD, opening, frame));
+        Peer.Node carrier = route;
+        if (number != lineNumber || carrier == null || opening == null) return;
+        sign(
+                Letter.Kind.FORWARD,
+                opening,
+                frame,
+                letter -> environment.network().send(carrier, letter));
     }
 
     private void probe() {
         if (opening == null || opening.equals(Hash.ZERO)) return;
         Line.Frame frame = line == null ? Line.Frame.EMPTY : line.repeat();
-        environment.network().broadcast(nodes.members(), signed(Letter.Kind.PROBE, opening, frame));
+        sign(Letter.Kind.PROBE, opening, frame, letter -> environment.network().broadcast(nodes.members(), letter));
         lastProbe = serial;
         isRouteOpen = true;
         nextProbeNanos = loop.nanoTime() + (watching ? probing.failed() : 0);
         failover.probed(serial, loop.nanoTime());
     }
 
-    private ClientMessage.Relay signed(Letter.Kind kind, Hash to, Line.Frame frame) {
-        return tenure.sign(
-                new Letter(kind, to, identity, lineNumber, ++serial, frame, certificates.restartHeight())::signed);
+    private void sign(Letter.Kind kind, Hash to, Line.Frame frame, Consumer<ClientMessage.Relay> then) {
+        tenure.sign(
+                new Letter(kind, to, identity, lineNumber, ++serial, frame, certificates.restartHeight())::signed,
+                then);
     }
 
     private boolean isNeeded() {

@@ -33,6 +33,7 @@ public final class Fitness {
     private final Certificates certificates;
     private @Nullable Roster proven;
     private boolean isShareUsedUp;
+    private boolean canSign = true;
     private long ranNanos;
     private long tickNanos;
     private long wokenNanos;
@@ -60,6 +61,13 @@ public final class Fitness {
     /// Takes the bank's proven use of the log at a certified block of this time.
     public void follow(int bank, LogUsage used, long timeMillis) {
         isShareUsedUp = proven != null && used.leftBytesAt(timeMillis, proven.bytesPerDayOf(bank)) <= 0;
+    }
+
+    /// Takes note of whether the payment key's device signs, and says whether it has just come back.
+    public boolean followKey(boolean isAvailable) {
+        boolean isBack = isAvailable && !canSign;
+        canSign = isAvailable;
+        return isBack;
     }
 
     /// The problem of a chain that stands still.
@@ -115,9 +123,10 @@ public final class Fitness {
         return now;
     }
 
-    /// Why the ledger takes no batch that this key signs, or null if it does.
+    /// Why no batch of this key can be applied, or null if one can.
     public @Nullable String barTo(PublicKey paymentKey) {
-        if (proven == null || !proven.hasBank(bank) || proven.mayPay(bank, paymentKey)) return null;
+        if (proven == null || !proven.hasBank(bank) || proven.mayPay(bank, paymentKey))
+            return canSign ? null : Reasons.KEY_UNAVAILABLE;
         return proven.bank(bank).suspended() ? Reasons.BANK_SUSPENDED : Reasons.KEY_NOT_IN_FORCE;
     }
 

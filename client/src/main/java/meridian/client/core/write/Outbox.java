@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import meridian.client.ClientSettings;
 import meridian.client.Status;
@@ -53,6 +54,7 @@ public final class Outbox {
     private static final int LEAST_WINDOW_DIVISOR = 10;
 
     private static final int LARGE_BATCH_BYTES = 16 << 10;
+    private static final long SIGN_AGAIN_NANOS = 50_000_000;
 
     private final Environment environment;
     private final ClientSettings settings;
@@ -349,29 +351,25 @@ public final class Outbox {
         byte[] operations = parcel.seal(loop.nanoTime());
         int count = parcel.count();
         Supplier<Batch> work = () -> Batch.after(head, domain, signer, environment.bank(), operations, count);
-        if (operations.length < LARGE_BATCH_BYTES) {
-            extend(parcel, work.get());
-            return;
-        }
-        signing = true;
-        environment.helper().execute(() -> loop.post(signedBy(work, parcel)));
+        Executor device = signer.queue();
+        if (device != null) signBeside(device, work, parcel);
+        else if (operations.length >= LARGE_BATCH_BYTES) signBeside(environment.helper(), work, parcel);
+        else extend(parcel, work.get());
     }
 
-    /// Does the work, and returns what the loop must do next. A signer's failure belongs on the loop too.
-    private Runnable signedBy(Supplier<Batch> work, Parcel parcel) {
-        try {
-            Batch batch = work.get();
-            return () -> {
+    /// The parcel's ids are taken, so it keeps its place until it is signed or this life ends.
+    private void signBeside(Executor where, Supplier<Batch> work, Parcel parcel) {
+        if (abandoned) return;
+        signing = true;
+        Signing.beside(loop, where, work, batch -> {
+            if (batch.isEmpty()) {
+                loop.after(SIGN_AGAIN_NANOS, () -> signBeside(where, work, parcel));
+            } else if (!abandoned) {
                 signing = false;
-                if (abandoned) return;
-                extend(parcel, batch);
+                extend(parcel, batch.get());
                 flush();
-            };
-        } catch (RuntimeException | Error failure) {
-            return () -> {
-                throw failure;
-            };
-        }
+            }
+        });
     }
 
     private void extend(Parcel parcel, Batch batch) {

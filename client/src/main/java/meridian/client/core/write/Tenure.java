@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -32,6 +34,7 @@ import meridian.client.core.write.Phase.Writing;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
@@ -53,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 /// way, unless it was told to take over.
 public final class Tenure implements BankChain.Listener {
     private static final System.Logger LOG = System.getLogger(Tenure.class.getName());
+    private static final int MOST_LETTERS_AT_DEVICE = 64;
 
     public interface Listener {
         /// Comes before the state changes.
@@ -94,6 +98,7 @@ public final class Tenure implements BankChain.Listener {
     private Outbox outbox;
 
     private boolean knowsOfAnother;
+    private int lettersAtDevice;
 
     public Tenure(
             Environment environment,
@@ -161,8 +166,19 @@ public final class Tenure implements BankChain.Listener {
         return phase instanceof Following || (phase instanceof Preparing && !insists());
     }
 
-    public <T> T sign(BiFunction<SigningDomain, Signer, T> signing) {
-        return signing.apply(domain, signer);
+    /// Signs something that may be lost, as it is if the key's device fails or is far behind. The order is kept.
+    public <T> void sign(BiFunction<SigningDomain, Signer, T> signing, Consumer<T> then) {
+        Signer key = signer;
+        Executor queue = key.queue();
+        if (queue == null) {
+            then.accept(signing.apply(domain, key));
+        } else if (lettersAtDevice < MOST_LETTERS_AT_DEVICE) {
+            lettersAtDevice++;
+            Signing.beside(environment.loop(), queue, () -> signing.apply(domain, key), signed -> {
+                lettersAtDevice--;
+                signed.ifPresent(then);
+            });
+        }
     }
 
     /// Whether the ledger has shown another gateway's work, which this one has yet to fetch.
@@ -298,6 +314,7 @@ public final class Tenure implements BankChain.Listener {
 
     public void tick() {
         if (!isLive()) return;
+        if (fitness.followKey(signer.isAvailable())) writes.readmitWaiting();
         outbox.tick(writes.callers());
         if (outbox.resendIfStalled()) chain.probe();
         openIfReady();
@@ -413,9 +430,13 @@ public final class Tenure implements BankChain.Listener {
     }
 
     private void open() {
+        if (!signer.isAvailable()) return;
         listener.opens();
-
-        phase = new Opening(outbox.open(chain.marker().head().opening()), insists());
+        try {
+            phase = new Opening(outbox.open(chain.marker().head().opening()), insists());
+        } catch (KeyUnavailableException _) {
+            // It is still preparing, and tries again once the device is back.
+        }
     }
 
     /// Moves certified batches from the outbox to the chain, in order. Their callers have been answered already.
