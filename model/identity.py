@@ -292,10 +292,15 @@ class World:
             return "PDNG"
         if tx.flagged and tx.kind == "neither" and self.without != "flag":
             return "PDNG"
-        if racing is not None and is_switched:
+        # Before the cut-over a spare cannot name the other ids. Only a copy that has gained or lost its UETR slips by
+        # then, and release 3.0.0 pays that one even with no race.
+        if racing is not None and (is_switched or (self.cut is None and racing.gained == tx.gained)):
             used = set(ids)
-            self.send(bank, racing)
-            rivals = {own} if self.without == "race" else {own, *others}
+            if is_switched or self.dice.random() < 0.5:
+                self.send(bank, racing)
+            else:
+                self.send_to_old(bank, racing)
+            rivals = {own} if self.without == "race" or not is_switched else {own, *others}
             rivals |= {ids[each].holds for each in rivals & used if ids[each].kind == "pointer"}
             if (set(ids) - used) & rivals:
                 return self.send(bank, tx)
