@@ -40,7 +40,7 @@ export interface Hold {
 }
 
 const uncertifiedSchema = z.object({
-  status: z.enum(["pending", "refused", "unknown", "conflict", "invalid"]),
+  status: z.enum(["pending", "refused", "unknown", "conflict", "invalid", "expired"]),
   reason: z.string().nullish(),
   message: z.string().nullish(),
   unused: z.boolean().optional(),
@@ -131,7 +131,7 @@ function ifShed(call: Promise<unknown>, refusal: unknown): Promise<unknown> {
   });
 }
 
-const UNSENT = new Set(["refused", "unknown", "conflict", "invalid"]);
+const UNSENT = new Set(["refused", "unknown", "conflict", "invalid", "expired"]);
 
 const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_force", "key_unavailable", "chain_stuck"]);
 
@@ -219,8 +219,9 @@ export class Gateway {
   async #receipt(until: number, id: string): Promise<ProvenReceipt> {
     const path = `transfers/${encodeURIComponent(id)}/receipt`;
     const answer = await this.#call(until, "GET", path, this.#knowing(this.#atFloor()));
-    if (uncertifiedSchema.safeParse(answer).data?.status === "pending")
-      throw new GatewayError("pending", `${id} has no outcome yet`);
+    const status = uncertifiedSchema.safeParse(answer).data?.status;
+    if (status === "pending") throw new GatewayError(status, `${id} has no outcome yet`);
+    if (status === "expired") throw new GatewayError(status, `${id} is behind the bank's horizon, and may have paid`);
     return this.#proven(id, answer);
   }
 

@@ -17,6 +17,9 @@ import meridian.protocol.chain.Limits;
 /// @param resendAfter when no batch has been certified for this long, send them all again and ask what became of them
 /// @param quorumTimeout after this long without a new certificate, writes are refused
 /// @param hedgeAfter a question that one node has not answered in this time also goes to another
+/// @param idHorizon after this long, [StampedIds] are forgotten and answered `expired`. That bounds the index of a bank
+///     that uses only those. It is zero by default, for never, so that any resend gets its outcome. Set it when the
+///     index outgrows its machine: see `journal/id-horizon.md`
 public record ClientSettings(
         boolean spare,
 
@@ -27,7 +30,8 @@ public record ClientSettings(
         int maxQueuedOperations,
         Duration resendAfter,
         Duration quorumTimeout,
-        Duration hedgeAfter) {
+        Duration hedgeAfter,
+        Duration idHorizon) {
 
     /// Every node checks one signature a batch, and a transfer waits half of this on average.
     public static final Duration BATCH_INTERVAL = Duration.ofMillis(6);
@@ -44,7 +48,8 @@ public record ClientSettings(
             100_000,
             Duration.ofMillis(200),
             Duration.ofSeconds(2),
-            Duration.ofMillis(100));
+            Duration.ofMillis(100),
+            Duration.ZERO);
 
     public ClientSettings {
 
@@ -53,6 +58,7 @@ public record ClientSettings(
         requireWithin("maxQueuedOperations", maxQueuedOperations, 10_000_000);
         if (batchInterval.isNegative()
                 || batchTick.isNegative()
+                || idHorizon.isNegative()
                 || !resendAfter.isPositive()
                 || !quorumTimeout.isPositive()
                 || !hedgeAfter.isPositive()) {
@@ -85,9 +91,23 @@ public record ClientSettings(
         return with(spare, maxBatchOperations, batchTick, windowBatches, value);
     }
 
+    public ClientSettings withIdHorizon(Duration value) {
+        return new ClientSettings(
+                spare,
+                maxBatchOperations,
+                batchInterval,
+                batchTick,
+                windowBatches,
+                maxQueuedOperations,
+                resendAfter,
+                quorumTimeout,
+                hedgeAfter,
+                value);
+    }
+
     private ClientSettings with(boolean isSpare, int batch, Duration tick, int window, int queued) {
         return new ClientSettings(
-                isSpare, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter);
+                isSpare, batch, batchInterval, tick, window, queued, resendAfter, quorumTimeout, hedgeAfter, idHorizon);
     }
 
     private static void requireWithin(String name, int value, int max) {

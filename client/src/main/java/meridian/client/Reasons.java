@@ -38,6 +38,9 @@ public final class Reasons {
     /// Conflict: another transfer of the same linked group has an id that was used before.
     public static final String LINKED_ID_REUSED = "linked_id_reused";
 
+    /// Expired: the id is stamped before the bank's horizon.
+    public static final String ID_EXPIRED = "id_expired";
+
     /// Invalid: a linked group has one new id twice.
     public static final String LINKED_INVALID = "linked_invalid";
 

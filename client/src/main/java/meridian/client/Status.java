@@ -25,7 +25,11 @@ public enum Status {
     /// Malformed, or not this bank's to ask for. Nothing changed.
     INVALID,
     /// The same, from a gateway that has cause to think that another may have paid the id.
-    UNKNOWN;
+    UNKNOWN,
+
+    /// The id is behind the bank's [horizon][ClientSettings#idHorizon], so it was not signed now. It may have been paid
+    /// before, which only the bank's feed can tell.
+    EXPIRED;
 
     private static final Map<String, Status> BY_LABEL =
             Arrays.stream(values()).collect(toUnmodifiableMap(Status::label, status -> status));

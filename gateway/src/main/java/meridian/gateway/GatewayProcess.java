@@ -245,7 +245,7 @@ public final class GatewayProcess implements AutoCloseable {
                 KeyFile.read(bank.paymentKey()),
                 KeyFile.read(bank.gatewayKey()),
                 data.resolve(bank.bank()),
-                tuning.withSpare(bank.spare()),
+                tuning.withSpare(bank.spare()).withIdHorizon(bank.idHorizon()),
                 known.roster(),
                 known.handovers(),
                 backups);

@@ -39,6 +39,8 @@ public record GatewaySettings(
     /// It had no `tokens`, and is read as it is.
     public static final String FIRST_FORMAT = "meridian-gateway/1";
 
+    private static final String ID_HORIZON = "id_horizon_days";
+    private static final int MAX_HORIZON_DAYS = 3650;
     private static final int MAX_TOKENS = 64;
     private static final int MAX_TICK_MILLIS = 250;
     private static final int MAX_BACKUP_SECONDS = 600;
@@ -49,8 +51,15 @@ public record GatewaySettings(
     /// @param tokenFile holds the token for payments
     /// @param tokens the bank's further tokens
     /// @param spare does not open when it starts, but only once a caller waits and no other gateway writes
+    /// @param idHorizon see [meridian.client.ClientSettings#idHorizon]
     public record HostedBank(
-            String bank, Path paymentKey, Path gatewayKey, Path tokenFile, List<Grant> tokens, boolean spare) {
+            String bank,
+            Path paymentKey,
+            Path gatewayKey,
+            Path tokenFile,
+            List<Grant> tokens,
+            boolean spare,
+            Duration idHorizon) {
         public HostedBank {
             Names.checkBank(bank);
             tokens = List.copyOf(tokens);
@@ -61,6 +70,12 @@ public record GatewaySettings(
                                     .count()
                             == tokens.size() + 1,
                     "two tokens of " + bank + " have one name; 'payments' is that of 'token_file'");
+        }
+
+        /// One that forgets no id.
+        public HostedBank(
+                String bank, Path paymentKey, Path gatewayKey, Path tokenFile, List<Grant> tokens, boolean spare) {
+            this(bank, paymentKey, gatewayKey, tokenFile, tokens, spare, Duration.ZERO);
         }
 
         /// All of the bank's tokens.
@@ -75,7 +90,16 @@ public record GatewaySettings(
 
         static HostedBank fromJson(JsonNode json, SettingsFile file) {
             // Release 3.0.0 wrote `gateways`, which has no effect.
-            Json.allowOnly(json, "bank", "payment_key", "gateway_key", "token_file", "tokens", "spare", "gateways");
+            Json.allowOnly(
+                    json,
+                    "bank",
+                    "payment_key",
+                    "gateway_key",
+                    "token_file",
+                    "tokens",
+                    "spare",
+                    "gateways",
+                    ID_HORIZON);
             return new HostedBank(
                     Json.text(json, "bank"),
                     file.path(json, "payment_key"),
@@ -84,7 +108,8 @@ public record GatewaySettings(
                     json.has("tokens")
                             ? Json.list(json, "tokens", MAX_TOKENS, token -> Grant.fromJson(token, file))
                             : List.of(),
-                    json.has("spare") && Json.bool(json, "spare"));
+                    json.has("spare") && Json.bool(json, "spare"),
+                    Duration.ofDays(json.has(ID_HORIZON) ? Json.integer(json, ID_HORIZON, 1, MAX_HORIZON_DAYS) : 0));
         }
 
         ObjectNode toJson() {
@@ -95,6 +120,7 @@ public record GatewaySettings(
                     .put("token_file", tokenFile.toString())
                     .put("spare", spare);
 
+            if (!idHorizon.isZero()) json.put(ID_HORIZON, idHorizon.toDays());
             json.putArray("tokens").addAll(tokens.stream().map(Grant::toJson).toList());
             return json;
         }

@@ -139,6 +139,8 @@ public final class PayCommand implements Subcommand {
             return "it may still apply; to find out, repeat the command with --id " + order.id();
         if (answer.status() == Status.UNKNOWN)
             return "this attempt sent nothing, but an earlier one may have paid; try again with --id " + order.id();
+        if (answer.status() == Status.EXPIRED)
+            return "this attempt sent nothing, but the id may have paid before; look for it in the bank's feed";
         if (answer.status().isOpen()) return "this attempt sent nothing; try again with --id " + order.id();
         return answer.status() == Status.CONFLICT ? "this id was used for another transfer" : "no money moved";
     }

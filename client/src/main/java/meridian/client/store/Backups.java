@@ -43,7 +43,8 @@ public final class Backups {
             RocksStore.requireOwner(summary, backup, ledger, bank);
             database.verifyChecksum();
             long found = StoredIds.scan(ids, () -> true, (_, _) -> {});
-            if (found != summary.ids()) throw damaged(backup, "it has " + found + " of " + summary.ids() + " ids");
+            if (found != summary.heldIds())
+                throw damaged(backup, "it has " + found + " of " + summary.heldIds() + " ids");
             new EvidenceFolder(backup.resolve(RocksStore.EVIDENCE)).read();
             return summary;
         } catch (IOException | RocksDBException | MalformedException e) {

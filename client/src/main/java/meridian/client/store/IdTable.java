@@ -29,6 +29,7 @@ final class IdTable implements AutoCloseable {
     private static final int MOST_FORESEEN = 512;
 
     private final StoredIds stored;
+    private final Sweeper sweeper;
     private final Lookahead lookahead;
     private final Executor storing;
     private final FilterMemory memory;
@@ -45,6 +46,9 @@ final class IdTable implements AutoCloseable {
 
     /// Null until the first has been built from the disk. RocksDB's own filters serve meanwhile.
     private volatile @Nullable IdFilter filter;
+
+    /// How many ids were forgotten before the filter was built. It keeps the bits of later ones.
+    private volatile long leftOutOfFilter;
 
     private volatile @Nullable DamagedIndexException damage;
     private volatile boolean closing;
@@ -64,6 +68,8 @@ final class IdTable implements AutoCloseable {
 
     private IdTable(StoredIds stored, RocksResources resources, Path folder, IndexSummary summary) {
         this.stored = stored;
+        sweeper = stored.sweeper();
+        sweeper.resume(summary.forgotten());
         lookahead = new Lookahead(stored, resources.lookingAhead());
         this.storing = resources.storing();
         memory = resources.filterMemory();
@@ -95,7 +101,11 @@ final class IdTable implements AutoCloseable {
     }
 
     IndexSummary summary() {
-        return summary;
+        return summary.with(sweeper.forgotten());
+    }
+
+    Sweeper sweeper() {
+        return sweeper;
     }
 
     /// How often RocksDB has been asked for an id.
@@ -223,7 +233,7 @@ final class IdTable implements AutoCloseable {
 
     private boolean needsRocksOften() {
         IdFilter current = filter;
-        return current == null || current.isCrowded(summary.ids());
+        return current == null || current.isCrowded(summary.ids() - leftOutOfFilter);
     }
 
     private void want(long high, long low) {
@@ -281,8 +291,12 @@ final class IdTable implements AutoCloseable {
 
     private synchronized void renewFilterIfDue() {
         if (building) return;
+        sweeper.releaseLogBefore(storedIds());
         IdFilter current = filter;
-        boolean needsNew = current == null || current.isOutgrown(summary.ids(), memory);
+        long inFilter = summary.ids() - leftOutOfFilter;
+        boolean needsNew = current == null
+                || current.isOutgrown(inFilter, memory)
+                || inFilter > 2 * summary().heldIds();
         if (!needsNew && !saved.isDue(storedIds())) return;
         if (builder != null) Threads.join(builder);
         building = true;
@@ -304,12 +318,14 @@ final class IdTable implements AutoCloseable {
     private void replaceFilter(@Nullable IdFilter old) throws RocksDBException {
         saved.outdate();
         Loaded loaded = old == null ? saved.read(memory) : null;
-        IdFilter next = loaded == null ? IdFilter.sizedFor(summary.ids(), memory, old) : loaded.filter();
+        long leftOut = loaded == null ? sweeper.forgotten().ids() : loaded.leftOut();
+        IdFilter next = loaded == null ? IdFilter.sizedFor(summary.ids() - leftOut, memory, old) : loaded.filter();
         IdFilter unused = next;
         try {
             long found = stored.fill(next, loaded == null ? 0 : loaded.ids(), () -> !closing);
             if (closing) return;
             adopt(next, stored.fillSince(found, next));
+            leftOutOfFilter = leftOut;
             unused = old;
         } finally {
             if (unused != null) unused.close();
@@ -319,7 +335,7 @@ final class IdTable implements AutoCloseable {
     private void saveFilterIfDue() {
         IdFilter current = filter;
         long ids = storedIds();
-        if (current != null && !closing && saved.isDue(ids)) saved.write(current, ids, () -> !closing);
+        if (current != null && !closing && saved.isDue(ids)) saved.write(current, ids, leftOutOfFilter, () -> !closing);
     }
 
     /// RocksDB and the filter both have at least so many of the first ids.

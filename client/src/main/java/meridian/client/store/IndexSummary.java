@@ -12,14 +12,39 @@ import meridian.protocol.wire.Writer;
 /// The one record of an index that is not an id's. It is written in the same atomic batch as the ids that it counts.
 ///
 /// @param salt keys the fingerprints, so that nobody can choose two operations that share one
-public record IndexSummary(Hash ledger, int bank, long salt, long ids, Marker marker) implements Writable {
+/// @param ids all that it has ever taken
+public record IndexSummary(Hash ledger, int bank, long salt, long ids, Marker marker, Forgotten forgotten)
+        implements Writable {
     /// No id has this length.
     static final byte[] KEY = "summary".getBytes(US_ASCII);
 
     private static final int VERSION = 1;
 
+    /// A release that knows no floor must not take such an index for complete.
+    private static final int VERSION_WITH_FLOOR = 2;
+
+    /// What an index with a horizon no longer holds.
+    ///
+    /// @param floorMs it may lack any id that is stamped earlier
+    /// @param ids how many it has dropped
+    public record Forgotten(long floorMs, long ids) {
+        static final Forgotten NOTHING = new Forgotten(0, 0);
+    }
+
+    IndexSummary(Hash ledger, int bank, long salt, long ids, Marker marker) {
+        this(ledger, bank, salt, ids, marker, Forgotten.NOTHING);
+    }
+
+    IndexSummary with(Forgotten forgottenNow) {
+        return new IndexSummary(ledger, bank, salt, ids, marker, forgottenNow);
+    }
+
+    long heldIds() {
+        return ids - forgotten.ids;
+    }
+
     IndexSummary with(long idsNow, Marker markerNow) {
-        return new IndexSummary(ledger, bank, salt, idsNow, markerNow);
+        return new IndexSummary(ledger, bank, salt, idsNow, markerNow, forgotten);
     }
 
     boolean isEmpty() {
@@ -32,12 +57,18 @@ public record IndexSummary(Hash ledger, int bank, long salt, long ids, Marker ma
     }
 
     static IndexSummary read(Reader in) {
-        MalformedException.require(in.u8() == VERSION, "the index has an unknown version");
-        return new IndexSummary(Hash.read(in), in.u16(), in.i64(), in.u64(), Marker.read(in));
+        int version = in.u8();
+        MalformedException.require(
+                version == VERSION || version == VERSION_WITH_FLOOR, "the index has an unknown version");
+        var summary = new IndexSummary(Hash.read(in), in.u16(), in.i64(), in.u64(), Marker.read(in));
+        return version == VERSION ? summary : summary.with(new Forgotten(in.u64(), in.u64()));
     }
 
     @Override
     public void write(Writer out) {
-        out.u8(VERSION).put(ledger).u16(bank).i64(salt).u64(ids).put(marker);
+        boolean hasFloor = !forgotten.equals(Forgotten.NOTHING);
+        out.u8(hasFloor ? VERSION_WITH_FLOOR : VERSION);
+        out.put(ledger).u16(bank).i64(salt).u64(ids).put(marker);
+        if (hasFloor) out.u64(forgotten.floorMs).u64(forgotten.ids);
     }
 }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -193,6 +194,18 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         } catch (RocksDBException e) {
             throw new DamagedIndexException(String.valueOf(e.getMessage()), e);
         }
+    }
+
+    @Override
+    public long floorMs() {
+        IdTable current = readable;
+        return current == null ? 0 : current.sweeper().floorMs();
+    }
+
+    @Override
+    public void raiseFloor(long toMs, Duration horizon) {
+        IdTable current = readable;
+        if (current != null) current.sweeper().raiseFloor(toMs, horizon);
     }
 
     @Override

@@ -24,13 +24,14 @@ import org.rocksdb.RocksDBException;
 /// saves time: one that is missing, damaged or of another history is not used. One thread uses it at a time.
 ///
 /// The file is words in the machine's byte order: the version, the number of the index's first ids that it is sure to
-/// hold, the salted hash of the last of those, whether it is sparing, the filter, and a CRC-32C of all that.
+/// hold, the salted hash of the last of those, whether it is sparing, how many were forgotten before it was
+/// built, the filter, and a CRC-32C of all that.
 final class SavedFilter {
     static final String NAME = "id-filter";
 
     private static final System.Logger LOG = System.getLogger(SavedFilter.class.getName());
     private static final long VERSION = 1;
-    private static final int HEADER_BYTES = 4 * Long.BYTES;
+    private static final int HEADER_BYTES = 5 * Long.BYTES;
 
     /// Each piece is synced, since one large sync would stall others on the same disk.
     private static final int PIECE_BYTES = 1 << 20;
@@ -53,7 +54,8 @@ final class SavedFilter {
     }
 
     /// @param ids it holds at least so many of the index's first
-    record Loaded(IdFilter filter, long ids) {}
+    /// @param leftOut how many of those were forgotten before it was built
+    record Loaded(IdFilter filter, long ids, long leftOut) {}
 
     boolean isDue(long storedIds) {
         return storedIds - ids >= Math.max(leastIds, storedIds / STALE_AT);
@@ -65,7 +67,7 @@ final class SavedFilter {
     }
 
     /// Saves a filter that has the first `storedIds`, unless it is no longer `wanted`. More may be added meanwhile.
-    void write(IdFilter filter, long storedIds, BooleanSupplier wanted) {
+    void write(IdFilter filter, long storedIds, long leftOut, BooleanSupplier wanted) {
         ids = storedIds;
         Path draft = DurableFiles.draftOf(file);
         try (var out = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
@@ -75,7 +77,7 @@ final class SavedFilter {
             var checksum = new CRC32C();
             ByteBuffer piece = newPiece();
             piece.putLong(VERSION).putLong(storedIds).putLong(lastHash).putLong(filter.isSparing() ? 1 : 0);
-            append(out, piece.flip(), checksum);
+            append(out, piece.putLong(leftOut).flip(), checksum);
             MemorySegment bits = filter.bits();
             for (long at = 0; at < bits.byteSize(); at += PIECE_BYTES) {
                 if (!wanted.getAsBoolean()) return;
@@ -106,6 +108,7 @@ final class SavedFilter {
             long held = piece.getLong();
             require(stored.lastHashOf(held).equals(OptionalLong.of(piece.getLong())), "it is of other ids");
             boolean isSparing = piece.getLong() != 0;
+            long leftOut = piece.getLong();
             var filter = new IdFilter(memory.take(count, null), isSparing);
             try {
                 MemorySegment bits = filter.bits();
@@ -121,7 +124,7 @@ final class SavedFilter {
                 throw e;
             }
             ids = held;
-            return new Loaded(filter, held);
+            return new Loaded(filter, held, leftOut);
         } catch (IOException e) {
             LOG.log(Level.INFO, file + " is built anew from the index: " + e.getMessage());
             var _ = file.toFile().delete();

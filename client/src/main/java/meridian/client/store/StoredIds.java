@@ -36,6 +36,7 @@ final class StoredIds implements AutoCloseable {
     private final ReadOptions readOptions = new ReadOptions();
     private final ReadOptions scanOptions = new ReadOptions().setFillCache(false);
 
+    private final Sweeper sweeper;
     private final AtomicLong writes = new AtomicLong();
     private final LongAdder lookups = new LongAdder();
 
@@ -43,6 +44,11 @@ final class StoredIds implements AutoCloseable {
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), folder.toString());
+        sweeper = new Sweeper(database, scanOptions);
+    }
+
+    Sweeper sweeper() {
+        return sweeper;
     }
 
     static @Nullable IndexSummary summaryOf(RocksDB database) throws RocksDBException {
@@ -99,11 +105,12 @@ final class StoredIds implements AutoCloseable {
         try (var batch = new WriteBatch(48 * ids.count());
                 var how = new WriteOptions().setDisableWAL(!isLogged).setSync(isLogged);
                 var soon = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+            var forgotten = sweeper.sweep(batch, ids);
             for (int number : ids.sorted()) {
                 batch.put(records.key(ids.high(number), ids.low(number)), records.record(ids, number));
             }
             HashLog.append(batch, ids.idsBefore(), ids.hashesFrom(0));
-            batch.put(IndexSummary.KEY, summary.encoded());
+            batch.put(IndexSummary.KEY, summary.with(forgotten).encoded());
             database.write(how, batch);
             writes.incrementAndGet();
             if (!isLogged) database.flush(soon);
@@ -119,10 +126,12 @@ final class StoredIds implements AutoCloseable {
             records.status();
             if (!records.isValid()) return 0;
             IndexSummary summary = Reader.decode(records.value(), IndexSummary::read);
-            long found = idsBefore + HashLog.replay(records, idsBefore, wanted, filter);
+            boolean wouldAddForgotten = idsBefore == 0 && summary.forgotten().ids() > 0;
+            long found = wouldAddForgotten ? 0 : idsBefore + HashLog.replay(records, idsBefore, wanted, filter);
             // The log only saves time. The ids themselves say whether the index is whole.
             if (found != summary.ids()) {
-                found = scan(records, wanted, (high, low) -> filter.add(IdHash.of(summary.salt(), high, low)));
+                found = summary.forgotten().ids()
+                        + scan(records, wanted, (high, low) -> filter.add(IdHash.of(summary.salt(), high, low)));
             }
             if (found == summary.ids() || !wanted.getAsBoolean()) return found;
             throw new DamagedIndexException("it has " + found + " of " + summary.ids() + " ids", null);

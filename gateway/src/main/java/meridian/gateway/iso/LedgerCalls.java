@@ -43,7 +43,7 @@ final class LedgerCalls {
 
     private static final int IDS_AT_ONCE = 8192;
 
-    /// An id is taken by an operation that has no outcome yet, and can still be lost.
+    /// An id is taken by an operation that has no outcome yet, and can still be lost, or may be forgotten.
     static final class StillOpen extends RuntimeException {
         private final transient Answer answer;
 
@@ -180,7 +180,8 @@ final class LedgerCalls {
                         .thenComposeAsync(receipt -> stored(receipt, owner), executor)
                         .thenApply(Optional::of);
             }
-            if (owner.reason().equals(Reasons.NOT_THE_WRITER)) throw new StillOpen(owner);
+            if (owner.status() == Status.EXPIRED || owner.reason().equals(Reasons.NOT_THE_WRITER))
+                throw new StillOpen(owner);
             if (timeLeft().isZero()) throw new StillOpen(Answer.uncertified(Status.PENDING, Reasons.TIMEOUT));
             return gateway.certifiedHeight(found.asOf() + 1, timeLeft()).thenCompose(_ -> stored(id));
         });

@@ -56,7 +56,7 @@ public record Verdict(String status, String code, String detail) {
                         .orElse(new Verdict(REJECTED, "DS02", "cancelled"));
             case CONFLICT -> new Verdict(REJECTED, "AM05", answer.reason());
             // A refusal speaks only of one attempt, so it is no rejection.
-            case PENDING, REFUSED, UNKNOWN, INVALID -> new Verdict(PENDING, "", answer.reason());
+            case PENDING, REFUSED, UNKNOWN, INVALID, EXPIRED -> new Verdict(PENDING, "", answer.reason());
         };
     }
 

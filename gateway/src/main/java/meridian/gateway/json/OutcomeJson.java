@@ -32,6 +32,8 @@ public final class OutcomeJson {
                 "certificate",
                 answer.basis() == Basis.NONE ? null : answer.basis().label());
         if (answer.status().isTurnedAway()) json.writeStringProperty("scope", "attempt");
+        if (answer.status() == Status.EXPIRED)
+            json.writeStringProperty("message", "the id is behind the horizon; the feed shows whether it has paid");
         if (answer.unused()) json.writeBooleanProperty("unused", true);
         answer.appliedAt().ifPresent(place -> json.writeStringProperty("applied_at", place));
     }
@@ -89,6 +91,7 @@ public final class OutcomeJson {
             case PENDING -> 202;
             case REFUSED, UNKNOWN -> answer.reason().equals(Reasons.OVERLOADED) ? 429 : 503;
             case CONFLICT -> 409;
+            case EXPIRED -> 410;
             case INVALID -> 400;
         };
     }

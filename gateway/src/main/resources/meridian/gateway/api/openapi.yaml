@@ -36,6 +36,7 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
         "409": { $ref: "#/components/responses/Conflict" }
+        "410": { $ref: "#/components/responses/Expired" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Error" }
@@ -76,6 +77,7 @@ paths:
         "200": { $ref: "#/components/responses/Certified" }
         "202": { $ref: "#/components/responses/Pending" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Expired" }
         default: { $ref: "#/components/responses/Error" }
   /v1/transfers/{id}/receipt:
     get:
@@ -93,6 +95,7 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
         "202": { $ref: "#/components/responses/Pending" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Expired" }
         default: { $ref: "#/components/responses/Error" }
   /v1/transfers/{id}/cancel:
     post:
@@ -107,6 +110,7 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Certified" }
         "202": { $ref: "#/components/responses/Pending" }
+        "410": { $ref: "#/components/responses/Expired" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Error" }
@@ -151,6 +155,7 @@ paths:
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
         "409": { $ref: "#/components/responses/Conflict" }
+        "410": { $ref: "#/components/responses/Expired" }
         "429": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Refused" }
         default: { $ref: "#/components/responses/Error" }
@@ -644,6 +649,9 @@ components:
     Pending:
       description: It may yet apply. Send it again with the same id, or cancel it.
       content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
+    Expired:
+      description: The id is behind the bank's horizon. Nothing was sent, and only the feed shows whether it has paid.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
     Conflict:
       description: The id was used with other fields. Nothing changed.
       content: { application/json: { schema: { $ref: "#/components/schemas/Outcome" } } }
@@ -830,7 +838,7 @@ components:
       required: [id, status, reason, height, index, replayed]
       properties:
         id: { type: [string, "null"] }
-        status: { type: string, enum: [applied, declined, cancelled, pending, refused, unknown, conflict, invalid] }
+        status: { type: string, enum: [applied, declined, cancelled, pending, refused, unknown, conflict, invalid, expired] }
         reason: { type: [string, "null"], examples: [insufficient_funds] }
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }

@@ -18,6 +18,7 @@ import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.Feed;
 import meridian.client.Lookup;
+import meridian.client.Status;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
@@ -171,7 +172,9 @@ public final class Banks {
             long certified = answer == null ? 0 : certifiedHeightFor(answer);
             heldAt(lookup.asOf(), isOutcome ? checker.early().height() : 0);
             Placement placement = placementOf(bank, id);
-            if (answer == null || !isOutcome) {
+            if (answer != null && answer.status() == Status.EXPIRED) {
+                BankRecord.requireStamped(id);
+            } else if (answer == null || !isOutcome) {
                 CERTIFIED_IS_TRUE.require(
                         placement == null || placement.height() > lookup.asOf(),
                         () -> gateway + " did not find " + placement + " as of " + lookup.asOf());

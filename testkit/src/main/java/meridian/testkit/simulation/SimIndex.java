@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import meridian.client.StampedIds;
 import meridian.client.core.port.GatewayStore;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
@@ -32,6 +33,7 @@ final class SimIndex implements GatewayStore {
     private SimEarlyStore early = new SimEarlyStore();
     private long idleAtNanos;
     private boolean damaged;
+    private long floorMs;
 
     /// @param writer a loop of the gateway's process, on which writes finish
     /// @param indexed hears the height of each addition
@@ -49,6 +51,7 @@ final class SimIndex implements GatewayStore {
         int lost = (int) dice.scale(1, additions.size() + 1L) - 1;
         additions.subList(0, additions.size() - lost).forEach(next::apply);
         next.evidence.addAll(evidence);
+        next.raiseFloor(floorMs, Duration.ZERO);
         next.early = early;
 
         next.damaged = damaged;
@@ -86,6 +89,19 @@ final class SimIndex implements GatewayStore {
     }
 
     @Override
+    public long floorMs() {
+        return floorMs;
+    }
+
+    @Override
+    public void raiseFloor(long toMs, Duration horizon) {
+        floorMs = Math.max(floorMs, toMs);
+        rows.keySet()
+                .removeIf(
+                        id -> StampedIds.stampOf(id.getMostSignificantBits(), id.getLeastSignificantBits()) < floorMs);
+    }
+
+    @Override
     public CompletableFuture<Void> add(Addition addition) {
         indexed.accept(addition.marker().height());
         return write(() -> apply(addition));
@@ -97,6 +113,7 @@ final class SimIndex implements GatewayStore {
             additions.clear();
             rows.clear();
             damaged = false;
+            floorMs = 0;
         });
     }
 

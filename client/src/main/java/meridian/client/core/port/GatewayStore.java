@@ -1,5 +1,6 @@
 package meridian.client.core.port;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.protocol.chain.ChainHead;
@@ -43,6 +44,16 @@ public interface GatewayStore {
     /// Adds the next batch of the chain. An id that is already there keeps its first record. Additions complete in
     /// order, and fail with [DamagedIndexException] if clearing the index would help.
     CompletableFuture<Void> add(Addition addition);
+
+    /// [#find] may miss an id that is [stamped][meridian.client.StampedIds] before this time. It falls only by a crash
+    /// or
+    /// a [#clear], and then all that is not behind it is held again or yet to be added.
+    long floorMs();
+
+    /// Lets the index drop, in its own time, what is stamped earlier.
+    ///
+    /// @param horizon by about when their space should be free
+    void raiseFloor(long toMs, Duration horizon);
 
     /// Forgets every id, after the additions made so far and before any later one.
     CompletableFuture<Void> clear();

@@ -18,6 +18,7 @@ import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
 import meridian.client.ProvenPage;
 import meridian.client.Reservation;
+import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Spare;
@@ -164,7 +165,7 @@ public final class Reads implements Guests.Lookups {
     private CompletableFuture<Lookup> lookUpOnce(UUID id, long minHeight, long deadlineNanos) {
         Lookup known = find(id);
         if (isCertified(known) && known.asOf() >= minHeight) return completedFuture(known);
-        if (known.answer() == null && tenure.seeksWriter() && !tenure.isOpening()) {
+        if (isAbsent(known) && tenure.seeksWriter() && !tenure.isOpening()) {
             return spare.lookUp(id, floor(minHeight), deadlineNanos).thenCompose(Reads::fromWriter);
         }
         return sharedHead(minHeight, deadlineNanos).thenCompose(head -> {
@@ -172,7 +173,7 @@ public final class Reads implements Guests.Lookups {
             if (isCertified(found)) return completedFuture(found);
             ChainHead last = head.proof.state().head();
             // An open id's own batch may be on the chain already, with results that have not come yet.
-            boolean holds = found.answer() == null
+            boolean holds = isAbsent(found)
                     ? tenure.knowsAllUpTo(last)
                     : last.sequence() <= tenure.chain().length();
             long asOf = floor.give(head.anchor.commit().height());
@@ -283,6 +284,11 @@ public final class Reads implements Guests.Lookups {
         floor.returned(answer.height());
 
         return new Lookup(answer, found.kind(), floor.give(floor.certifiedHeight()));
+    }
+
+    private static boolean isAbsent(Lookup lookup) {
+        Answer answer = lookup.answer();
+        return answer == null || answer.status() == Status.EXPIRED;
     }
 
     private static boolean isCertified(Lookup lookup) {

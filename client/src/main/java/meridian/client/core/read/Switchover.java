@@ -27,6 +27,7 @@ public final class Switchover {
         this.tenure = tenure;
         this.rosters = rosters;
         this.agents = agents;
+        reviewHorizon();
     }
 
     /// An epoch that ends with no change of members is almost surely the switch, so a writer opens at once, and does
@@ -40,6 +41,7 @@ public final class Switchover {
     }
 
     public void review() {
+        reviewHorizon();
         CutOver cutOver = agents.view().cutOver();
         if (cutOver != null) reopenIfClosedAt(cutOver.height());
         // A spare is told of no blocks, and an earlier release's writer would go on replying while its callers wait.
@@ -60,6 +62,10 @@ public final class Switchover {
         if (agents.hasNewForms()) return WriterForms.NEW;
         long beforeEpoch = certificates.epochs().current().firstHeight() - 1;
         return agents.isBeforeSwitch(beforeEpoch) ? WriterForms.EARLIER : WriterForms.UNPROVEN;
+    }
+
+    private void reviewHorizon() {
+        if (agents.hasNewForms()) tenure.horizon().review(agents.view().timeMillis());
     }
 
     private void reopenIfClosedAt(long height) {

@@ -33,6 +33,7 @@ public final class Admission {
 
     private final GatewayStore store;
     private final Outbox outbox;
+    private final Horizon horizon;
 
     private final Submission submission;
     private final @Nullable Denial denial;
@@ -43,9 +44,10 @@ public final class Admission {
     /// The last parcel that held an id and had no certificate.
     private @Nullable Parcel awaited;
 
-    private Admission(GatewayStore store, Outbox outbox, Submission submission, @Nullable Denial denial) {
+    private Admission(GatewayStore store, Tenure tenure, Submission submission, @Nullable Denial denial) {
         this.store = store;
-        this.outbox = outbox;
+        outbox = tenure.outbox();
+        horizon = tenure.horizon();
 
         this.submission = submission;
         this.denial = denial;
@@ -55,14 +57,14 @@ public final class Admission {
 
     /// Answers or queues every position that has no answer yet. One denial covers the whole submission, so that no
     /// operation overtakes an earlier one that was turned away.
-    static void admit(GatewayStore store, Outbox outbox, Submission submission, @Nullable Denial denial) {
-        new Admission(store, outbox, submission, denial).run();
+    static void admit(GatewayStore store, Tenure tenure, Submission submission, @Nullable Denial denial) {
+        new Admission(store, tenure, submission, denial).run();
         submission.lookedAt();
     }
 
     /// Answers the positions whose ids are known, and leaves the rest as they are.
-    static void replay(GatewayStore store, Outbox outbox, Submission submission) {
-        var admission = new Admission(store, outbox, submission, null);
+    static void replay(GatewayStore store, Tenure tenure, Submission submission) {
+        var admission = new Admission(store, tenure, submission, null);
         for (; admission.cursor.next(); admission.position++) {
             if (!submission.isAnswered(admission.position)) admission.replay();
         }
@@ -74,9 +76,18 @@ public final class Admission {
         for (int expected = 0; cursor.next(); position++) {
             if (position >= expected) expected += expect(ahead, ids);
             if (cursor.linked()) admitGroup();
-            else if (!submission.isAnswered(position) && !replay() && !yieldsToRival())
+            else if (!submission.isAnswered(position) && !replay() && !expire() && !yieldsToRival())
                 admitNew(1, cursor.end() - cursor.start());
         }
+    }
+
+    /// Deals with an id that is not known, if it may have been forgotten. Only a writer in good standing calls it
+    /// expired, since elsewhere an earlier attempt may still be on its way.
+    private boolean expire() {
+        if (!horizon.hides(cursor.idHigh(), cursor.idLow())) return false;
+        if (denial == null) submission.answer(position, Status.EXPIRED, Reasons.ID_EXPIRED);
+        else submission.answer(position, denial.status(), denial.reason());
+        return true;
     }
 
     private boolean yieldsToRival() {
@@ -97,7 +108,8 @@ public final class Admission {
         long high = id.getMostSignificantBits();
         long low = id.getLeastSignificantBits();
         return outbox.ids().find(high, low) != OpenIds.ABSENT
-                || store.find(high, low, packed, cursor.start(), cursor.end()) != null;
+                || store.find(high, low, packed, cursor.start(), cursor.end()) != null
+                || horizon.hides(high, low);
     }
 
     private int expect(OperationCursor ahead, long[] ids) {
@@ -122,7 +134,7 @@ public final class Admission {
         Parcel undecided = null;
         for (; ; cursor.next(), position++) {
             awaited = null;
-            boolean isNew = !submission.isAnswered(position) && !replay();
+            boolean isNew = !submission.isAnswered(position) && !replay() && !expire();
             if (isNew) unknown.add(position);
             else if (awaited == null) isDecided = true;
             else if (undecided == null) undecided = awaited;

@@ -18,6 +18,7 @@ import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.trust.Certificates;
@@ -89,6 +90,7 @@ public final class Tenure implements BankChain.Listener {
     private final Fitness fitness;
     private final Writes writes;
     private final BankChain chain;
+    private final Horizon horizon;
 
     /// What earlier lives signed. Their callers still wait, and it may still apply until a later opening has.
     private final Map<Hash, Parcel> retired = new HashMap<>();
@@ -123,7 +125,7 @@ public final class Tenure implements BankChain.Listener {
         this.fitness = fitness;
         writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
-
+        horizon = new Horizon(environment);
         outbox = new Outbox(environment, inbox, nodes, signer);
         phase = firstPhase();
     }
@@ -134,6 +136,10 @@ public final class Tenure implements BankChain.Listener {
 
     public BankChain chain() {
         return chain;
+    }
+
+    public Horizon horizon() {
+        return horizon;
     }
 
     public Outbox outbox() {
@@ -230,6 +236,8 @@ public final class Tenure implements BankChain.Listener {
                         Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
                         entry.kind(),
                         asOf);
+            if (horizon.hides(idHigh, idLow))
+                return new Lookup(Answer.uncertified(Status.EXPIRED, Reasons.ID_EXPIRED), asOf);
         } catch (DamagedIndexException e) {
             indexFailed(e);
         }

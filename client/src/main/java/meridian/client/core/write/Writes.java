@@ -159,7 +159,7 @@ public final class Writes {
     private void replayIndexed(Submission submission) {
         if (!tenure.trustsIndex()) return;
         try {
-            Admission.replay(environment.store(), tenure.outbox(), submission);
+            Admission.replay(environment.store(), tenure, submission);
 
         } catch (DamagedIndexException e) {
             tenure.indexFailed(e);
@@ -228,7 +228,7 @@ public final class Writes {
             return true;
         }
         try {
-            Admission.admit(environment.store(), tenure.outbox(), submission, told);
+            Admission.admit(environment.store(), tenure, submission, told);
             if (submission.awaitsProof()) refusals.prove(submission);
             return true;
         } catch (DamagedIndexException e) {

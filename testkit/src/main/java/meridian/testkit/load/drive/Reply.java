@@ -83,7 +83,7 @@ public final class Reply {
             case DECLINED -> DECLINES.containsKey(reason) ? DECLINES.get(reason).code() : Answers.REJECTED;
             case PENDING -> PENDING;
             case REFUSED, UNKNOWN -> Answers.REFUSED;
-            case CONFLICT, INVALID -> Answers.REJECTED;
+            case CONFLICT, INVALID, EXPIRED -> Answers.REJECTED;
         };
     }
 }

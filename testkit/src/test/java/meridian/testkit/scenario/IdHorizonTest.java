@@ -1,0 +1,197 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.StampedIds;
+import meridian.client.Status;
+import meridian.gateway.exchange.Delivery;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.roster.Role;
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.simulation.BankSystems;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.OfferTraffic;
+import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Dice;
+import meridian.testkit.simulation.machine.Machine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A bank that forgets its stamped ids. The checker fails any run in which one reaches the ledger twice.
+class IdHorizonTest {
+    private static final Duration HORIZON = ofSeconds(4);
+    private static final Duration BEYOND = HORIZON.plusSeconds(2);
+
+    private final Consortium consortium = simulation().start();
+    private final SimBank bank = consortium.bank(0);
+    private final SimGateway writer = bank.gateway();
+
+    private static Simulation simulation() {
+        return Simulation.withSeed(1)
+                .cores(4)
+                .standbys(1)
+                .watchers(0)
+                .banks(5)
+                .tuned(tuning -> tuning.with(tuning.client().withIdHorizon(HORIZON)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"writer", "spare", "restarted", "wiped", "damaged", "clock"})
+    void aPaidIdBehindTheHorizonIsExpiredAndOneWithNoTimeOrALaterOneIsNot(String where) {
+        Operation stamped = transfer(idAged(Duration.ZERO));
+        List<Operation> kept = List.of(transfer(new UUID(1, 2)), transfer(idAged(Duration.ofDays(-1))));
+        for (int copy = 0; copy < 2; copy++)
+            assertEquals(Status.APPLIED, send(writer, stamped).status());
+        kept.forEach(each -> send(writer, each));
+        consortium.runFor(BEYOND);
+        SimGateway at = where.equals("spare") ? bank.addSpare() : writer;
+        switch (where) {
+            case "restarted" -> at.kill();
+            case "wiped" -> at.wipe();
+            case "damaged" -> at.damageIndex();
+            case "clock" -> at.setClockError(Duration.ofHours(-1));
+            default -> {}
+        }
+        if (!at.isUp()) at.start();
+
+        assertEquals(Status.EXPIRED, send(at, transfer(idAged(BEYOND))).status());
+        consortium.runFor(ofSeconds(2));
+        assertEquals(Status.EXPIRED, send(at, stamped).status());
+        assertEquals(
+                Status.EXPIRED, send(at, new Operation.Cancel(stamped.id())).status());
+        assertEquals(
+                Status.EXPIRED,
+                requireNonNull(await(at.lookup(stamped.id(), 0)).answer()).status());
+        assertEquals(
+                Status.EXPIRED,
+                requireNonNull(await(at.receipt(stamped.id())).lookup().answer())
+                        .status());
+        kept.forEach(each -> assertTrue(send(at, each).replayed()));
+    }
+
+    @Test
+    void aClockThatJumpsAheadExpiresNothing() {
+        consortium.runFor(ofSeconds(1));
+        writer.setClockError(Duration.ofDays(1));
+        consortium.runFor(ofSeconds(1));
+
+        assertEquals(
+                Status.APPLIED, send(writer, transfer(idAged(Duration.ZERO))).status());
+    }
+
+    @Test
+    void nothingExpiresBeforeTheSwitchOfTheRules() {
+        Consortium earlier = simulation().rules(2).start();
+        earlier.runFor(ofSeconds(2));
+        var answer = earlier.bank(0).gateway().submit(transfer(idAged(Duration.ofDays(1))), null, BEYOND);
+        earlier.await("an answer", answer::isDone);
+
+        assertEquals(Status.APPLIED, answer.join().status());
+    }
+
+    @Test
+    void inAnOutageAForgottenIdIsNotCalledRefused() {
+        Operation paid = transfer(idAged(Duration.ZERO));
+        send(writer, paid);
+        consortium.runFor(BEYOND);
+        consortium.checker().banks().forgot(bank.index(), writer.name());
+        consortium.nodes(Role.CORE).subList(0, 2).forEach(SimNode::kill);
+        consortium.runFor(BEYOND);
+
+        assertEquals(Status.REFUSED, send(writer, transfer(bank.newId())).status());
+        assertEquals(Status.UNKNOWN, send(writer, paid).status());
+    }
+
+    @Test
+    void aMessageWhoseUetrIsForgottenIsNeitherOfferedAgainNorRejected() {
+        var systems = new BankSystems(consortium, consortium.newDice());
+        SimGateway payee = consortium.bank(OfferTraffic.PAYEE).gateway();
+        var offer = new Offer(bank.index(), idAged(Duration.ZERO));
+        var statuses = new ArrayList<Verdict>();
+        var shown = new ArrayList<Delivery.Offered>();
+        for (int copy = 0; copy < 2; copy++) {
+            systems.send(
+                    writer,
+                    offer,
+                    systems.pacs008(offer, OfferTraffic.PAYEE, 5),
+                    BEYOND,
+                    status -> statuses.add(status.verdict()));
+            for (int second = 0; second < BEYOND.toSeconds(); second++) {
+                systems.poll(
+                        payee,
+                        0,
+                        ofSeconds(1),
+                        page -> page.messages().forEach(message -> {
+                            if (!(message instanceof Delivery.Offered offered)) return;
+                            assertTrue(statuses.isEmpty());
+                            shown.add(offered);
+                            systems.judge(payee, offered.ticket(), "");
+                        }));
+                consortium.runFor(ofSeconds(1));
+            }
+        }
+
+        assertFalse(shown.isEmpty());
+        assertEquals(List.of(Verdict.PAID, Verdict.pending("id_expired")), statuses);
+    }
+
+    @Test
+    void idsAroundTheHorizonPayOnceWhileGatewaysFail() {
+        Dice dice = consortium.newDice();
+        var _ = bank.addSpare();
+        var sent = new ArrayList<Operation>();
+        var heard = EnumSet.noneOf(Status.class);
+        for (int step = 0; step < 400; step++) {
+            sent.add(transfer(idAged(dice.millis(1, BEYOND.toMillis()))));
+            for (SimGateway each : bank.gateways()) {
+                if (!each.isUp()) each.start();
+                consortium.checker().banks().forgot(bank.index(), each.name());
+                var _ = each.submit(dice.chance(0.5) ? sent.getLast() : dice.pick(sent), null, ofSeconds(2))
+                        .thenAccept(answer -> heard.add(answer.status()));
+                consortium.runFor(dice.millis(1, 60));
+                if (dice.chance(0.01)) each.wipe();
+                else if (dice.chance(0.02)) each.kill();
+                else if (dice.chance(0.05)) each.setClockError(ofSeconds(dice.nextInt(20) - 10));
+            }
+        }
+
+        assertTrue(heard.containsAll(List.of(Status.APPLIED, Status.EXPIRED)), heard::toString);
+    }
+
+    private UUID idAged(Duration age) {
+        long stampMs = Machine.START_MILLIS + consortium.now().minus(age).toMillis();
+        return new UUID(
+                StampedIds.lowestHighAt(stampMs) | 0x7000,
+                bank.newId().getLeastSignificantBits() >>> 2 | Long.MIN_VALUE);
+    }
+
+    private Operation transfer(UUID id) {
+        return new Operation.Transfer(
+                id, bank.account(0).id(), consortium.bank(1).account(7).id(), 1);
+    }
+
+    private Answer send(SimGateway at, Operation operation) {
+        return await(at.submit(operation, null, ofSeconds(10)));
+    }
+
+    private <T> T await(CompletableFuture<T> coming) {
+        consortium.await("an answer", coming::isDone);
+        return coming.join();
+    }
+}
