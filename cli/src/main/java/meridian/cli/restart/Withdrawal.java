@@ -216,11 +216,17 @@ final class Withdrawal {
         for (StoppedNode node : nodes) salvage.add(node.replica());
         if (Files.exists(file)) salvage.include(read(file).report());
         if (earlier != null) salvage.include(earlier);
-        for (Entry gateway : bank.gateways()) salvage.present(EarlyFile.read(dataOf(gateway, bank)));
-        for (Path data : otherGateways) salvage.present(EarlyFile.read(data));
+        for (Entry gateway : bank.gateways()) present(salvage, dataOf(gateway, bank));
+        for (Path data : otherGateways) present(salvage, data);
         return keep(bank, file, salvage.report(bank.name(), 0, List.of()))
                 .report()
                 .with(rivals(bank, nodes, earlier));
+    }
+
+    private static void present(Salvage salvage, Path gatewayData) throws IOException {
+        salvage.present(EarlyFile.read(gatewayData));
+        EarlyFile.damageIn(gatewayData)
+                .ifPresent(damage -> Terminal.note("Give --highest-seen from the bank's own records: " + damage));
     }
 
     private static Rivals rivals(OwnBank bank, List<StoppedNode> nodes, @Nullable Report earlier) throws IOException {

@@ -15,10 +15,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import meridian.client.core.port.EarlyStore;
 import meridian.protocol.vote.Certificate;
@@ -138,7 +140,25 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     /// The early certificates in a gateway's data folder and its newest COMMIT certificate, lowest first. Their
     /// signatures are not checked. If the gateway runs, one that is just being written is left out.
     public static List<ResultCertificate> read(Path folder) throws IOException {
-        return allIn(ByteBuffer.wrap(Arrays.copyOf(contentOf(in(folder)), SLOTS * SLOT_BYTES)));
+        return allIn(slotsOf(folder));
+    }
+
+    /// What to tell an operator, if a slot is neither empty nor whole. A power loss leaves such a one too, but
+    /// only of a certificate from which nobody was answered.
+    public static Optional<String> damageIn(Path folder) throws IOException {
+        ByteBuffer slots = slotsOf(folder);
+        long damaged = IntStream.range(0, SLOTS)
+                .filter(slot -> !slots.slice(slot * SLOT_BYTES, HEAD_BYTES).equals(ByteBuffer.allocate(HEAD_BYTES)))
+                .filter(slot -> certificateIn(slots, slot) == null)
+                .count();
+        return damaged == 0
+                ? Optional.empty()
+                : Optional.of(
+                        "a power loss or the disk has spoiled " + damaged + " of the certificates in " + in(folder));
+    }
+
+    private static ByteBuffer slotsOf(Path folder) throws IOException {
+        return ByteBuffer.wrap(Arrays.copyOf(contentOf(in(folder)), SLOTS * SLOT_BYTES));
     }
 
     @Override

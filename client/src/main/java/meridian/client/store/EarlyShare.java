@@ -49,6 +49,7 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
         this.folder = folder;
         this.offered = offered;
         place = Place.of(ledger, folder);
+        EarlyFile.damageIn(folder).ifPresent(damage -> LOG.log(Level.WARNING, damage));
         for (ResultCertificate stored : EarlyFile.read(folder)) {
             if (stored instanceof ResultCertificate.Early(var early))
                 held.merge(stored.commit().height(), early, EarlyFile::later);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import meridian.protocol.committee.Committee;
@@ -75,8 +77,10 @@ class EarlyFileTest {
             add(file, 9);
         }
         byte[] bytes = Files.readAllBytes(folder.resolve("early"));
+        assertEquals(Optional.empty(), EarlyFile.damageIn(folder));
         bytes[5000] ^= 1;
         Files.write(folder.resolve("early"), bytes);
+        assertTrue(EarlyFile.damageIn(folder).orElseThrow().contains("spoiled 1 of"));
         try (var file = new EarlyFile(folder)) {
             assertEquals(List.of(early(9)), file.all());
         }

@@ -101,6 +101,12 @@ public final class SimGateway extends Host {
         index = null;
     }
 
+    /// Kills it, and spoils every slot of its file of certificates. Its index stays.
+    public void loseEarlyCertificates() {
+        kill();
+        if (index != null) index.loseEarlyCertificates();
+    }
+
     /// Kills it and gives it the disk of a gateway in another run, which must have the same genesis.
     public void takeDiskOf(SimGateway other) {
         kill();

@@ -63,6 +63,10 @@ final class SimIndex implements GatewayStore {
         idleAtNanos = writer.nanoTime() + Duration.ofDays(1).toNanos();
     }
 
+    void loseEarlyCertificates() {
+        early = new SimEarlyStore();
+    }
+
     /// Makes every lookup fail until the index is cleared.
     void damage() {
         damaged = true;

@@ -91,6 +91,27 @@ class EarlyAnswersTest {
     }
 
     @Test
+    void banksThatLoseTheirSharedCertificatesReadNoLowerAndGetTheSameAnswer() {
+        Interference stall = withholdCommits(_ -> true);
+        Answer first = await(send(transfer, Await.FIRST));
+        assertTrue(first.basis().isEarly());
+        for (SimGateway each : List.of(gateway, bob.bank().gateway())) {
+            each.loseEarlyCertificates();
+            each.start();
+        }
+        var balance = gateway.balance(alice.id(), 0);
+        var payees = bob.bank().gateway().balance(bob.id(), 0);
+        var again = send(transfer, Await.FIRST);
+        consortium.runFor(ofMillis(150));
+        assertFalse(balance.isDone() || payees.isDone());
+
+        stall.end();
+        assertEquals(40, await(balance).state().orElseThrow().balance());
+        assertEquals(60, await(payees).state().orElseThrow().balance());
+        assertEquals(first.height(), await(again).height());
+    }
+
+    @Test
     void aSparePassesOnWhatItsCallerWaitsForAndWhatTheAnswerRestsOn() {
         SimGateway spare = alice.bank().addSpare();
         consortium.runFor(ofSeconds(1));
