@@ -28,6 +28,10 @@ final class Credits {
     /// The payer has used the id for something else.
     static final Verdict ID_REUSED = Verdict.rejected("AM05", Reasons.ID_REUSED);
 
+    /// Or has paid this bank as much under another seal, as its gateways do if their secrets differ. With a second
+    /// `ACSC` the customer would be credited twice.
+    private static final Verdict OTHER_REF = Verdict.rejected("AM05", "paid_under_another_ref");
+
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
@@ -110,7 +114,10 @@ final class Credits {
         for (Fate fate : known) {
             if (fate.payer() != ticket.payer()) continue;
             if (fate.ref().equals(ticket.ref())) return fate;
-            return Fate.unpaid(ticket, amount, ID_REUSED, fate.height(), fate.index());
+            boolean paidAsMuch = fate.isCredit()
+                    && Ticket.Ref.of(ticket.payer(), ticket.id(), ticket.seal(), fate.amount())
+                            .equals(ticket.ref());
+            return Fate.unpaid(ticket, amount, paidAsMuch ? OTHER_REF : ID_REUSED, fate.height(), fate.index());
         }
         return null;
     }

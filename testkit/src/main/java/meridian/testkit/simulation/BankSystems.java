@@ -59,6 +59,7 @@ public final class BankSystems {
     private final Dice dice;
     private final Agreement agreement;
     private final Map<String, Life> lives = new HashMap<>();
+    private final Map<String, SaltKeys> ownKeys = new HashMap<>();
 
     public BankSystems(Consortium consortium, Dice dice) {
         this.consortium = consortium;
@@ -80,6 +81,15 @@ public final class BankSystems {
 
     boolean isHonest(int bank) {
         return consortium.banks().stream().anyMatch(each -> each.index() == bank);
+    }
+
+    /// Before its first message.
+    public void giveOwnSecret(SimGateway gateway, Hash secret) {
+        ownKeys.put(gateway.name(), new SaltKeys(List.of(secret)));
+    }
+
+    private SaltKeys keysOf(SimGateway gateway) {
+        return ownKeys.getOrDefault(gateway.name(), KEYS);
     }
 
     public Agreement agreement() {
@@ -114,7 +124,8 @@ public final class BankSystems {
                 life -> {
                     var payments = translator(life.core, life.loop)
                             .translate(posted.document().messages());
-                    var settler = new Settler(life.core, KEYS, 0, null, life.loop::nanoTime, life.loop::post);
+                    var settler =
+                            new Settler(life.core, keysOf(gateway), 0, null, life.loop::nanoTime, life.loop::post);
                     return life.exchange
                             .pay(settler, payments, posted.cuttings(), Await.DEFAULT, timeout)
                             .thenApply(settled -> Map.entry(
@@ -181,7 +192,10 @@ public final class BankSystems {
     }
 
     private void heard(String who, Offer offer, Verdict verdict) {
-        if (!verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
+        // It says that the payment was made, so it must agree with those who hear so.
+        if (!ownKeys.isEmpty() && verdict.detail().equals("paid_under_another_ref"))
+            agreement.heard(who, offer, "ACSC");
+        else if (!verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
     }
 
     private <T> void call(SimGateway gateway, Function<Life, CompletableFuture<T>> request, Consumer<T> then) {
@@ -202,7 +216,9 @@ public final class BankSystems {
         if (life != null && life.core.equals(core)) return life;
         Loop loop = gateway.loop("messages");
         life = new Life(
-                core, new Exchange(core, loop, dice.fork(), new Fates(), KEYS, () -> translator(core, loop)), loop);
+                core,
+                new Exchange(core, loop, dice.fork(), new Fates(), keysOf(gateway), () -> translator(core, loop)),
+                loop);
         lives.put(gateway.name(), life);
         life.exchange.start();
         return life;

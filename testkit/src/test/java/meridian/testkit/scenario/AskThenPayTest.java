@@ -2,6 +2,7 @@ package meridian.testkit.scenario;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,9 +16,12 @@ import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.roster.Role;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.BankSystems;
 import meridian.testkit.simulation.Consortium;
@@ -123,6 +127,43 @@ class AskThenPayTest {
         Fate told =
                 next(consortium.bank(PAYEE).addSpare(), Delivery.Ended.class).fate();
         assertEquals(List.of(ticket.ref(), Verdict.PAID), List.of(told.ref(), told.verdict()));
+    }
+
+    @Test
+    void aPaymentThatGatewaysWithTwoSecretsOfferIsCreditedUnderOneRefAndTheOtherSaysSo() {
+        SimGateway payerSpare = consortium.bank(0).addSpare();
+        SimGateway payeeSpare = consortium.bank(PAYEE).addSpare();
+        systems.giveOwnSecret(payerSpare, new Hash(1, 2, 3, 4));
+        Ticket first = offered();
+        payer.kill();
+        payee.kill();
+        consortium.runFor(Duration.ofMillis(100));
+        systems.send(payerSpare, offer, message, LONG, _ -> {});
+        Ticket second = next(payeeSpare, Delivery.Offered.class).ticket();
+        assertNotEquals(first.ref(), second.ref());
+        systems.judge(payeeSpare, second, "");
+
+        Fate paid = next(payeeSpare, Delivery.Ended.class).fate();
+        Fate copy = await(then -> systems.ask(payeeSpare, first, then));
+        assertEquals(List.of(second.ref(), Verdict.PAID), List.of(paid.ref(), paid.verdict()));
+        assertEquals(Verdict.rejected("AM05", "paid_under_another_ref"), copy.verdict());
+        assertEquals(paid.height(), copy.height());
+    }
+
+    @Test
+    @KnownBug("it has two refs")
+    void aPaymentHasOneRefWhateverThePayersSecret() {
+        SimGateway spare = consortium.bank(0).addSpare();
+        systems.giveOwnSecret(spare, new Hash(1, 2, 3, 4));
+        Ticket first = offered();
+        payer.kill();
+        payee.wipe();
+        payee.start();
+        consortium.runFor(Duration.ofMillis(100));
+        systems.send(spare, offer, message, LONG, _ -> {});
+        Ticket second = next(payee, Delivery.Offered.class).ticket();
+
+        ExpectedFailure.promise(() -> assertEquals(first.ref(), second.ref(), "it has two refs"));
     }
 
     @Test
