@@ -1,12 +1,15 @@
 export {
   Gateway,
-  GatewayError,
   type GatewayOptions,
   type Hold,
   type ProvenReceipt,
   type Told,
   type Uncertified,
 } from "./gateway/client.js";
+export type { FeedEntry, FeedPage, Report } from "./gateway/feed.js";
+export { type FeedPosition, GatewayError, Restarted } from "./gateway/http.js";
+export type { PaymentStatus, Return } from "./gateway/iso.js";
+export type { InboxMessage, Messages, Offer, OfferOutcome, Sent } from "./gateway/messages.js";
 export type { Transfer } from "./gateway/transfer.js";
 export { type Genesis, parseGenesis } from "./ledger/genesis.js";
 export type { Balance } from "./proof/balance.js";

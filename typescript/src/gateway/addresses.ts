@@ -14,14 +14,14 @@ const wasNeverSent = (failure: unknown) =>
  * next as soon as that one fails or has served nothing for a moment.
  */
 export class Addresses {
-  readonly #urls: string[];
+  readonly urls: readonly string[];
   readonly #failedAt = new Map<number, number>();
   readonly #servedAt = new Map<number, number>();
   #current = 0;
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0) throw new RangeError("there is no gateway's url");
-    this.#urls = urls.map((url) => url.replace(/\/$/, ""));
+    this.urls = urls.map((url) => url.replace(/\/$/, ""));
   }
 
   /**
@@ -34,10 +34,11 @@ export class Addresses {
     serves: (value: T) => boolean,
     suffices: (value: T) => boolean = () => false,
     isRejection: (value: T) => boolean = () => false,
+    silenceMs = SILENCE_MS,
   ): Promise<T> {
     const over = new AbortController();
     const underWay = new Map<number, Promise<Ending<T>>>();
-    const untried = this.#urls.map((_, step) => (this.#current + step) % this.#urls.length);
+    const untried = this.urls.map((_, step) => (this.#current + step) % this.urls.length);
     const rank = (ending: Ending<T>) => {
       if ("failure" in ending) return wasNeverSent(ending.failure) ? 0 : 2;
       return isRejection(ending.value) ? 1 : suffices(ending.value) ? 4 : 3;
@@ -48,13 +49,13 @@ export class Addresses {
         const position = untried.shift();
         if (position !== undefined && best && "value" in best && this.#isDown(position)) continue;
         if (position !== undefined) {
-          const ending = attempt(`${this.#urls[position]}`, over.signal).then(
+          const ending = attempt(`${this.urls[position]}`, over.signal).then(
             (value) => ({ position, value }),
             (failure: unknown) => ({ position, failure }),
           );
           underWay.set(position, ending);
         }
-        const ending = await this.#next(underWay, untried.length > 0);
+        const ending = await this.#next(underWay, untried.length > 0, silenceMs);
         if (ending === undefined) continue;
         underWay.delete(ending.position);
         if ("value" in ending && serves(ending.value)) {
@@ -78,11 +79,11 @@ export class Addresses {
   }
 
   /** Undefined after a silence. Calls that a gateway serves meanwhile show that this one is only busy. */
-  async #next<T>(underWay: Map<number, Promise<T>>, mindsSilence: boolean): Promise<T | undefined> {
+  async #next<T>(underWay: Map<number, Promise<T>>, mindsSilence: boolean, silenceMs: number): Promise<T | undefined> {
     const endings = [...underWay.values()];
     const servedAt = () => Math.max(...[...underWay.keys()].map((position) => this.#servedAt.get(position) ?? 0));
     if (!mindsSilence) return Promise.race(endings);
-    for (let leftMs = SILENCE_MS; leftMs > 0; leftMs = servedAt() + SILENCE_MS - performance.now()) {
+    for (let leftMs = silenceMs; leftMs > 0; leftMs = servedAt() + silenceMs - performance.now()) {
       let timer: ReturnType<typeof setTimeout> | undefined;
       const silence = new Promise<undefined>((resolve) => {
         timer = setTimeout(() => resolve(undefined), leftMs);

@@ -10,8 +10,11 @@ import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
 import { Addresses } from "./addresses.js";
 import { Attempts } from "./attempts.js";
+import { FEED_START, type FeedPage, feedPage, queryFrom, type Report, reportIn } from "./feed.js";
 import { type Floor, floorOf } from "./floor.js";
 import { decides, type HoldState, holdSchema, type Position } from "./hold.js";
+import { type FeedPosition, GatewayError, jsonOf, LONGEST_WAIT_MS, type Query, type Reply, request } from "./http.js";
+import { Messages } from "./messages.js";
 import { plainAccount, settles, type Transfer } from "./transfer.js";
 
 export interface GatewayOptions {
@@ -75,25 +78,6 @@ const toldSchema = z.object({
 /** A certified outcome on the gateway's word. `voted` and `locked` are early certificates. */
 export type Told = z.output<typeof toldSchema>;
 
-const failureSchema = z.object({ error: z.string(), message: z.string() });
-
-const asOfSchema = z.object({ as_of: z.bigint() });
-
-/** The gateway's refusal of a call. After a write, send the same ids again. */
-export class GatewayError extends Error {
-  override readonly name = "GatewayError";
-
-  constructor(
-    readonly code: string,
-    message: string,
-  ) {
-    super(`${code}: ${message}`);
-  }
-}
-
-type Query = Record<string, string>;
-type Reply = { status: number; text: string; stale: boolean };
-
 const reasonSchema = z.object({ reason: z.string().nullish() });
 
 /** A 4xx that says nothing of the ledger. The gateways may differ in it, as while a token is being replaced. */
@@ -137,17 +121,12 @@ const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_
 
 const higher = (one: bigint, other: bigint) => (one > other ? one : other);
 
-/** For the gateway's answer to arrive, once its own time for the call has passed. */
-const GRACE_MS = 1000;
-
 /** Checking more at a stretch would hold up the rest of the program. */
 const RECEIPTS_PER_TURN = 16;
 
-/** `fetch` itself gives up after 300 s. */
-const LONGEST_WAIT_MS = 290_000;
-
 /** One bank's gateway, whose every receipt and balance is checked against the genesis. A false one throws `Unproven`. */
 export class Gateway {
+  readonly messages: Messages;
   readonly #options: GatewayOptions;
   readonly #addresses: Addresses;
   readonly #floor: Floor;
@@ -162,6 +141,16 @@ export class Gateway {
     this.#floor = floorOf(options.genesis);
     this.#epochs = new Epochs(options.genesis);
     this.#saw(options.minHeight ?? 0n);
+    this.messages = new Messages({
+      addresses: this.#addresses,
+      token: options.token,
+      currency: options.genesis.currency,
+      deadline: () => this.#deadline(),
+      told: (height) => this.#told(height),
+      read: (path) => this.#call(this.#deadline(), "GET", path, this.#atFloor()),
+      receipt: (id) => this.receipt(id),
+      checked: (json) => this.#accept(verifyReceipt(json, options.genesis, this.#epochs), json),
+    });
   }
 
   /** The highest certified height that this program's clients of the ledger have seen, at any bank. */
@@ -253,9 +242,51 @@ export class Gateway {
     return { state, placed, decided };
   }
 
+  /** The bank's next debits and credits, on the gateway's word. At the end it waits briefly for news. */
+  async feed(from: FeedPosition = FEED_START): Promise<FeedPage> {
+    return feedPage(await this.#call(this.#deadline(), "GET", "feed", { ...queryFrom(from), ...this.#atFloor() }));
+  }
+
+  /** Proves an entry of the feed, whichever bank paid. */
+  receiptAt(entry: Position): Promise<ProvenReceipt> {
+    return this.#receiptAt(this.#deadline(), entry);
+  }
+
+  /** A closed day. `date` is a camt.053's booking date, such as "2027-01-05". */
+  statement(
+    day: bigint,
+    query: { format?: "csv" | "camt.053"; account?: string; date?: string } = {},
+  ): Promise<Report> {
+    return this.#download(`days/${day}/statement`, query);
+  }
+
+  /** The open day so far, or all since the `next` of an earlier one. A camt with no account throws `no_entries`. */
+  report(
+    options: { format?: "csv" | "camt.052" | "camt.054"; account?: string; from?: FeedPosition } = {},
+  ): Promise<Report> {
+    const { from, ...query } = options;
+    return this.#download("report", { ...query, ...(from && queryFrom(from)) });
+  }
+
+  /** It is much work, so only a gateway that fails is left for the other. */
+  async #download(path: string, given: Partial<Query>): Promise<Report> {
+    const query = this.#atFloor();
+    for (const [name, value] of Object.entries(given)) if (value !== undefined) query[name] = value;
+    const call = { method: "GET", path, query, until: this.#deadline() };
+    const attempt = (url: string, unwanted: AbortSignal) => request(url, this.#options.token, call, unwanted);
+    const suffices = ({ status }: Reply) => status === 200;
+    const reply = await this.#addresses.call(attempt, serves, suffices, isRejection, LONGEST_WAIT_MS);
+    if (reply.status !== 200) jsonOf(reply, (height) => this.#told(height));
+    const report = reportIn(reply);
+    this.#told(report.next.height - 1n);
+    return report;
+  }
+
   async #receiptAt(until: number, { height, index }: Position): Promise<ProvenReceipt> {
     const json = await this.#call(until, "GET", `feed/${height}/${index}/receipt`, this.#knowing(this.#atFloor()));
-    return this.#accept(verifyReceipt(json, this.#options.genesis, this.#epochs), json);
+    const receipt = verifyReceipt(json, this.#options.genesis, this.#epochs);
+    check(`${receipt.height}/${receipt.index}` === `${height}/${index}`, `the receipt is not of ${height}/${index}`);
+    return this.#accept(receipt, json);
   }
 
   async #outcome(until: number, id: string, answer: unknown): Promise<ProvenReceipt | Uncertified> {
@@ -330,10 +361,12 @@ export class Gateway {
     body?: unknown,
     paying: string[] = [],
   ): Promise<unknown> {
+    const content = stringify(body);
+    const call = { method, path, query, until, body: content ? { type: "application/json", content } : undefined };
     const reply = await this.#addresses.call(
       async (url, signal) => {
         for (const id of paying) this.#attempts.begin(id);
-        const got = await this.#fetch(until, `${url}/v1/${path}`, method, query, body, signal);
+        const got = await request(url, this.#options.token, call, signal);
         for (const id of unsentAmong(paying, got)) this.#attempts.refused(id);
         return got;
       },
@@ -341,43 +374,6 @@ export class Gateway {
       ({ status, stale }) => stale && status < 500,
       isRejection,
     );
-    if (reply.status >= 400 && !reply.text.trimStart().startsWith("{"))
-      throw new GatewayError(`http_${reply.status}`, "the answer is not a gateway's, and may be a proxy's");
-    const answer = parseJson(reply.text);
-    this.#told(asOfSchema.safeParse(answer).data?.as_of ?? 0n);
-    const failure = failureSchema.safeParse(answer).data;
-    if (failure) throw new GatewayError(failure.error, failure.message);
-    return answer;
-  }
-
-  async #fetch(
-    until: number,
-    url: string,
-    method: string,
-    query: Query,
-    body: unknown,
-    unwanted: AbortSignal,
-  ): Promise<Reply> {
-    const { token } = this.#options;
-    const timeoutMs = Math.min(Math.max(0, Math.ceil(until - performance.now())), LONGEST_WAIT_MS);
-    // The timer of `AbortSignal.timeout` is lost at a garbage collection if only `AbortSignal.any` refers to it.
-    const over = new AbortController();
-    const timer = setTimeout(
-      () => over.abort(new DOMException("the gateway did not answer in time", "TimeoutError")),
-      timeoutMs + GRACE_MS,
-    );
-    unwanted.addEventListener("abort", () => over.abort(), { once: true });
-    try {
-      const response = await fetch(`${url}?${new URLSearchParams({ ...query, timeout_ms: `${timeoutMs}` })}`, {
-        method,
-        headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
-        body: stringify(body),
-        redirect: "error",
-        signal: over.signal,
-      });
-      return { status: response.status, text: await response.text(), stale: response.headers.has("meridian-stale") };
-    } finally {
-      clearTimeout(timer);
-    }
+    return jsonOf(reply, (height) => this.#told(height));
   }
 }

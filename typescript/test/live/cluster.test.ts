@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
-import { mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -9,6 +9,7 @@ import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { Gateway, parseGenesis, verify } from "../../src/index.js";
 import { repository } from "../vectors.js";
+import { payByMessage } from "./messages.js";
 
 const folder = mkdtempSync(join(tmpdir(), "meridian-"));
 const read = (...path: string[]) => readFileSync(join(folder, ...path), "utf8");
@@ -57,6 +58,16 @@ test("a running cluster's receipts, balances and evidence verify", { timeout: 30
   const approval = ["B07-2", "1.00", "--reference", "01", "--bank", bank, "--receipt", join(folder, "approval.json")];
   meridian("funding", "approve-issue", ...approval);
   assert.ok("signature" in verify(read("approval.json"), genesis));
+
+  const entry = JSON.parse(read("cluster", "cluster.json")).gateways.find(
+    (each: { bank: string }) => each.bank === "B07",
+  );
+  const payee = new Gateway({ url: entry.url, token: entry.token, bank: "B07", genesis, timeoutMs: 60_000 });
+  await payByMessage(gateway, payee, (proof) => {
+    writeFileSync(join(folder, "proof.json"), proof);
+    const words = ["verify", join(folder, "proof.json"), "--genesis", join(folder, "cluster", "genesis.json")];
+    return execFileSync(fileURLToPath(new URL("meridian", repository)), words).toString();
+  });
 
   meridian("drill", "core-3", "equivocate");
   const evidence = join(folder, "evidence");

@@ -142,9 +142,8 @@ public final class ClusterHttp implements AutoCloseable {
         }
         if (status == 401 || status == 403) return new Denied(cause);
         if (status == 429 && fieldIn(body, "error").equals("overloaded")) return new Overloaded(cause);
-        return status == 202 || status == 408 || status == 429 || status >= 500
-                ? new NotNow(cause)
-                : new CommandFailure(cause);
+        if (status == 202) return new Pending(cause, body);
+        return status == 408 || status == 429 || status >= 500 ? new NotNow(cause) : new CommandFailure(cause);
     }
 
     private static String fieldIn(byte[] body, String name) {
@@ -227,6 +226,20 @@ public final class ClusterHttp implements AutoCloseable {
     public static sealed class NotNow extends CommandFailure {
         NotNow(String cause) {
             super(cause);
+        }
+    }
+
+    /// The request is under way, and the body says how far.
+    public static final class Pending extends NotNow {
+        private final byte[] body;
+
+        Pending(String cause, byte[] body) {
+            super(cause);
+            this.body = body;
+        }
+
+        public byte[] body() {
+            return body;
         }
     }
 

@@ -11,22 +11,27 @@ import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
+import meridian.gateway.iso.Directory;
+import meridian.gateway.sdk.PaymentProof;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.EpochsFile;
+import meridian.protocol.proof.RosterProof;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @AutoService(Subcommand.class)
 @Command(
         name = "verify",
-        description = "Check a receipt, balance proof or misbehaviour proof offline, and print what it proves.")
+        description =
+                "Check a receipt, or a proof of a payment, a balance or misbehaviour, offline, and print what it proves.")
 public final class VerifyCommand implements Subcommand {
     private static final int MAX_FILE_BYTES = EpochChain.MAX_FILE_BYTES;
 
@@ -47,8 +52,23 @@ public final class VerifyCommand implements Subcommand {
     public Integer call() throws IOException {
         var verifier = verifierOf(readGenesis(), genesisFile);
         if (epochsFile != null) check(epochsFile, epochs -> verifier.follow(Json.parse(epochs)));
-        check(file, proof -> Terminal.out().println(formatOf(proof).verify(proof, verifier)));
+        check(file, proof -> Terminal.out().println(statementOf(proof, verifier)));
         return 0;
+    }
+
+    private String statementOf(byte[] proof, Verifier verifier) {
+        MalformedException.require(
+                proof.length == 0 || proof[0] != '<',
+                "it is XML; 'message prove' makes a proof of a pacs.008 and its pacs.002");
+        JsonNode json = Json.parse(proof);
+        String format = Json.text(json, "format");
+        return switch (format) {
+            case PaymentProof.FORMAT ->
+                PaymentProof.verify(json, verifier, genesisFile.resolveSibling(Directory.NAME))
+                        .statement();
+            case RosterProof.FORMAT -> RosterProof.verify(json, verifier).statement();
+            default -> formatNamed(format).verify(proof, verifier);
+        };
     }
 
     /// One that knows of the restart ceremonies which were finished in the genesis file's folder.
@@ -79,8 +99,7 @@ public final class VerifyCommand implements Subcommand {
         }
     }
 
-    private static ProofFormat formatOf(byte[] proof) {
-        String named = Json.text(Json.parse(proof), "format");
+    private static ProofFormat formatNamed(String named) {
         for (ProofFormat format : ServiceLoader.load(ProofFormat.class)) {
             if (named.startsWith(format.name() + "/")) return format;
         }

@@ -19,6 +19,7 @@ import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Router;
 import meridian.gateway.iso.Router.Match;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.SealedTransaction;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
@@ -27,6 +28,7 @@ import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verified;
 import meridian.protocol.proof.Verifier;
+import meridian.protocol.wire.MalformedException;
 import meridian.server.process.SettingsFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -112,22 +114,13 @@ public final class VerifyMessageCommand implements Subcommand {
                 .filter(payment -> payment.instruction().identity().mayHave(transfer.id()))
                 .toList();
         if (withId.isEmpty()) throw new CommandFailure(file + " has no transaction with the id " + transfer.id());
-        if (transfer.reference().isEmpty())
-            throw new CommandFailure("the transfer has no reference, so it binds no message");
-        return withId.stream()
-                .filter(payment -> payment.instruction().contents().stream()
-                        .anyMatch(content ->
-                                Seal.binds(transfer.reference(), HexFormat.of().parseHex(salt), content)))
-                .findFirst()
-                .orElseThrow(
-                        () -> new CommandFailure(whyUnsealed(withId.getFirst().instruction(), transfer)));
-    }
-
-    private static String whyUnsealed(Instruction read, Operation.Transfer transfer) {
-        return read.variants().mayBeOfAnotherVersionThan(transfer.reference())
-                ? "cannot tell: the transaction has an element that versions of the schema shape differently, and may"
-                        + " have been paid in another; check the message as the payer's bank sent it, with its salt"
-                : "this is not the transaction that was paid, or not its salt";
+        try {
+            return SealedTransaction.among(
+                            withId, transfer.reference(), HexFormat.of().parseHex(salt), true)
+                    .payment();
+        } catch (MalformedException e) {
+            throw new CommandFailure(Causes.describe(e), e);
+        }
     }
 
     private static void noteUnlisted(String party) {

@@ -45,6 +45,7 @@ import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Receipt;
+import meridian.protocol.proof.RosterProof;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.stage.StageTotals;
 import meridian.protocol.wire.Bytes;
@@ -162,6 +163,11 @@ public final class Gateway implements Receiver {
     /// A roster that is no older than this call, by when [#agents] is no older either. It fails without a quorum.
     public CompletableFuture<Roster> confirmRoster(Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.rosters.confirm(deadline)));
+    }
+
+    /// Shows anyone who has the genesis which keys are each bank's.
+    public CompletableFuture<RosterProof> rosterProof(long minHeight, Duration timeout) {
+        return read(minHeight, timeout, engine.rosters::proof);
     }
 
     /// Proves the roster anew, at the highest certified height seen. If it is not as expected, the act may be a few

@@ -80,6 +80,16 @@ public final class Api {
         return api;
     }
 
+    /// For [EmbeddedRoutes].
+    static Api embedded(Token token, Caller caller) {
+        var api = new Api(Map.of(token, caller.tenant().name()));
+        MessageRoutes.addTo(api);
+        FeedRoutes.addTo(api);
+        LedgerRoutes.addTo(api);
+        api.serve(Map.of(token, caller));
+        return api;
+    }
+
     /// The process is about to stop, so callers should go elsewhere. It still serves them.
     public void failHealth() {
         isStopping = true;

@@ -21,6 +21,14 @@ final class LedgerRoutes {
         api.add("GET", "/v1/ledger", Call.READ_PARAMETERS, LedgerRoutes::facts);
         api.addCostly("/v1/epochs", Call.PROOF_PARAMETERS, LedgerRoutes::epochs);
         api.add("GET", "/v1/roster", List.of(Scope.READ, Scope.PAY), Set.of("timeout_ms"), LedgerRoutes::roster);
+        api.addCostly("/v1/roster/proof", Call.READ_PARAMETERS, LedgerRoutes::rosterProof);
+    }
+
+    private static CompletionStage<Response> rosterProof(Call call) {
+        var gateway = call.gateway();
+        return call.answer(
+                gateway.rosterProof(call.minHeight(), call.readTimeout()),
+                proof -> Response.json(200, proof.toJson(gateway.genesis())));
     }
 
     private static CompletionStage<Response> roster(Call call) {

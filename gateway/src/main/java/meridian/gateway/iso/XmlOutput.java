@@ -67,7 +67,11 @@ final class XmlOutput {
     }
 
     XmlOutput amount(String currency, String amount) {
-        return open("Amt")
+        return amount("Amt", currency, amount);
+    }
+
+    XmlOutput amount(String name, String currency, String amount) {
+        return open(name)
                 .write(() -> {
                     xml.writeAttribute("Ccy", currency);
                     xml.writeCharacters(amount);

@@ -260,6 +260,19 @@ paths:
           description: The file that `meridian roster export` writes.
           content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/roster/proof:
+    get:
+      operationId: getRosterProof
+      summary: The banks and their keys, with the proof that `meridian verify` needs for a payee's verdict
+      parameters:
+        - $ref: "#/components/parameters/MinHeight"
+        - $ref: "#/components/parameters/OwnFloor"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The roster after its `height`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Proof" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/epochs:
     get:
       operationId: getEpochs
@@ -343,21 +356,27 @@ paths:
   /v1/messages:
     post:
       operationId: sendMessage
-      summary: Offer a payment to its payee's bank, or give this bank's verdict on one
+      summary: Send a payment, a verdict, a return, a recall or a status request
       description: >-
         A pacs.008 is paid only if the payee's bank accepts it in time. While it is PDNG, send the same bytes again.
-        A pacs.002 answers payments in the inbox with ACCP, or with RJCT and a reason.
+        A pacs.002 answers payments in the inbox with ACCP, or with RJCT and a reason. A pacs.004 returns all or a part of
+        a credit, a pacs.009 pays a bank, and a pacs.028 asks for a status. A camt.056 or camt.029 is only delivered.
       parameters:
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Await"
       requestBody:
         required: true
-        description: A pacs.008 or a pacs.002 in any envelope. At most 8 MiB, 5,000 transactions, and 200 KiB for each.
+        description: One type of message, in any envelope. At most 8 MiB, 5,000 transactions (500 of a pacs.004 or pacs.028), and 200 KiB for each.
         content: { application/xml: { schema: { type: string } } }
       responses:
         "200":
-          description: A pacs.002.001.10 with the status of each transaction, in order. ACSC and RJCT are final.
-          content: { application/xml: { schema: { type: string } } }
+          description: A pacs.002.001.10 with the status of each transaction, in order. ACSC and RJCT are final. For a camt, JSON.
+          content:
+            application/xml: { schema: { type: string } }
+            application/json: { schema: { $ref: "#/components/schemas/Delivery" } }
+        "202":
+          description: The other bank's system has not taken the camt yet. Send it again.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Delivery" } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
         "404": { $ref: "#/components/responses/Invalid" }
@@ -366,7 +385,7 @@ paths:
   /v1/inbox:
     get:
       operationId: pollInbox
-      summary: Wait for payments that other banks offer, and for their outcomes
+      summary: Wait for payments that other banks offer, their outcomes, and returns and recalls
       description: Each comes at least once. It takes the scope `pay`.
       parameters:
         - $ref: "#/components/parameters/Timeout"
@@ -779,18 +798,28 @@ components:
       properties:
         messages: { type: array, items: { $ref: "#/components/schemas/InboxMessage" } }
         ack: { type: integer, format: int64 }
+    Delivery:
+      type: object
+      additionalProperties: true
+      required: [status, to, ref]
+      properties:
+        status: { type: string, enum: [delivered, pending] }
+        reason: { type: string, description: "While it is pending: `in_inbox`, `not_reached` or `too_many_messages`." }
+        to: { type: string }
+        ref: { type: string }
     InboxMessage:
       type: object
-      required: [type, from, id, ref, xml]
+      required: [type, from, ref, xml]
       properties:
-        type: { type: string, description: "`pacs.008` for an offer, and `pacs.002` for its outcome." }
-        from: { type: string, description: The bank that pays. }
+        type: { type: string, description: "`pacs.008` for an offer, and `pacs.002` for an outcome. A `pacs.004` or `pacs.009` comes once it is paid. A `camt.056` or `camt.029` has only the required fields." }
+        from: { type: string, description: The bank that sent it. }
         id: { type: string, format: uuid }
+        original_id: { type: string, format: uuid, description: The payment that a pacs.004 returns. }
         ref: { type: string, description: The same in an offer and its outcome. Give it as a verdict's AcctSvcrRef. }
         amount: { $ref: "#/components/schemas/Amount" }
         account: { $ref: "#/components/schemas/Account" }
         deadline: { type: string, description: "Of an offer, by the ledger's clock, in ISO 8601." }
-        salt: { type: string, description: "Of an offer, for `meridian verify-message`." }
+        salt: { type: string, description: "Of a message that pays, for `meridian verify`." }
         ticket: { type: string, description: Of an offer. }
         status: { type: string, description: "Of an outcome: ACSC or RJCT." }
         code: { type: string, description: The ISO 20022 reason of a rejection. }

@@ -19,7 +19,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @AutoService(Subcommand.class)
-@Command(name = "demo", description = "Pay, verify, lose a node and catch a cheat, on a cluster sized to this machine.")
+@Command(
+        name = "demo",
+        description = "Pay, reject, return, lose a node and catch a cheat, on a cluster sized to this machine.")
 public final class DemoCommand implements Subcommand {
     private static final int PORTS_NEEDED = 200;
 

@@ -1,6 +1,7 @@
 package meridian.testkit.demo;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import meridian.cli.cluster.ProcessKind;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Survey;
 import meridian.cli.payment.BankGateway;
+import meridian.gateway.iso.Drafts;
 import meridian.testkit.load.BenchOptions;
 import meridian.testkit.load.Benchmark;
 import meridian.testkit.load.report.Report;
@@ -56,6 +58,7 @@ final class Story {
         try (var http = new ClusterHttp(cluster)) {
             payAndVerify(cluster);
             overdrawAndRetry(new BankGateway(cluster, http, "B01"));
+            payByMessage(cluster);
             killUnderLoad(cluster, http);
             catchCheat(cluster, http);
         }
@@ -95,6 +98,39 @@ final class Story {
         String balance =
                 payersBank.balance("B01-1", 0, false, false).path("balance").asString();
         if (!balance.equals("98750.00")) throw new CommandFailure("B01-1 holds " + balance + ", not 98750.00");
+    }
+
+    private void payByMessage(Cluster cluster) throws IOException, InterruptedException {
+        Path proofs = dir.resolve("proofs");
+        try (var _ = new PayeeSystem(cluster, "B02", "B02-2")) {
+            scene("A pacs.008 goes to the payee's bank, which accepts it. The payer can prove that");
+            UUID accepted = UUID.randomUUID();
+            run(true, "message", "send", "B03", draft(cluster, accepted, "B02-1"), "--proofs", proofs, "--dir", dir);
+            verify(cluster, proofs.resolve(accepted + ".json"));
+
+            scene("The payee's bank rejects another, and no money moves");
+            UUID rejected = UUID.randomUUID();
+            run(false, "message", "send", "B03", draft(cluster, rejected, "B02-2"), "--proofs", proofs, "--dir", dir);
+            verify(cluster, proofs.resolve(rejected + ".json"));
+
+            scene("The payee's bank returns a part of the first, and can never return more than it got");
+            onCluster(true, "message return B02 " + accepted + " 50.00 --id R-1 --reason FOCR");
+            onCluster(false, "message return B02 " + accepted + " 50.00 --id R-2 --reason FOCR");
+            onCluster(true, "day report B03-1");
+        }
+    }
+
+    /// Its stamp lies ahead, so that a slow machine does not run out of the scheme's 7 s.
+    private Path draft(Cluster cluster, UUID uetr, String to) throws IOException {
+        return Files.write(
+                dir.resolve(uetr + ".xml"),
+                Drafts.payment(
+                        uetr,
+                        "B03-1",
+                        to,
+                        new BigDecimal("80.00"),
+                        cluster.genesis().currency(),
+                        Instant.now().plusSeconds(20)));
     }
 
     private void killUnderLoad(Cluster cluster, ClusterHttp http)

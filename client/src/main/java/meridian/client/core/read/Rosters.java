@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.UnavailableException;
@@ -25,6 +26,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.RosterPages;
+import meridian.protocol.proof.RosterProof;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ public final class Rosters {
     private @Nullable Hash membership;
     private Hash records = Hash.ZERO;
     private long provenHeight;
+    private @Nullable Supplier<RosterProof> proof;
     private RosterPages pages = RosterPages.NONE;
     private @Nullable Fetch fetching;
     private boolean polling;
@@ -120,6 +123,12 @@ public final class Rosters {
         return floor.confirm(deadlineNanos)
                 .thenCompose(height -> look(height, deadlineNanos))
                 .thenCompose(this::refreshIfChanged);
+    }
+
+    /// Proves the roster anew, at this height or a later one.
+    public CompletableFuture<RosterProof> proof(long minHeight, long deadlineNanos) {
+        return prove(minHeight, deadlineNanos)
+                .thenApply(_ -> Objects.requireNonNull(proof).get());
     }
 
     /// Returns the page once the roster names every bank in it.
@@ -261,6 +270,8 @@ public final class Rosters {
             certificates.trust(found, height);
             membership = summary.membership();
             records = itsRecords;
+            proof = () -> new RosterProof(
+                    found, itsRecords, summary, anchor, certificates.epochs().handoversFor(anchor.certificate()));
             adopt(found);
             return anchor.commit();
         });

@@ -1,0 +1,174 @@
+package meridian.gateway.sdk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import meridian.client.UnavailableException;
+import meridian.client.host.HostedGateway;
+import meridian.gateway.api.EmbeddedRoutes;
+import meridian.gateway.iso.Drafts;
+import meridian.gateway.iso.IsoSettings;
+import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Posted;
+import meridian.gateway.json.Invalid;
+import meridian.protocol.json.Json;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/// One bank's messages to other banks, and its inbox. Any thread may call. Every method blocks, and throws [Invalid]
+/// with the cause of a call that is refused, or [UnavailableException] for one that is to be made again.
+public final class Messages {
+    private static final Duration OPENING = Duration.ofMinutes(1);
+    private static final Duration LONGEST_CALL = Duration.ofMinutes(10);
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final String READ = "?timeout_ms=10000";
+
+    /// The way to a gateway's routes.
+    @FunctionalInterface
+    public interface Routes {
+        /// The body of a 200 or a 202.
+        ///
+        /// @param body null for a GET
+        byte[] call(String pathAndQuery, byte @Nullable [] body) throws InterruptedException;
+    }
+
+    /// What one poll brought.
+    ///
+    /// @param ack to give to the next poll, once these are stored
+    public record Page(List<InboxMessage> messages, long ack) {}
+
+    private final Routes routes;
+
+    public Messages(Routes routes) {
+        this.routes = routes;
+    }
+
+    /// Opens them once for a gateway of this program, and they end with it. It waits up to a minute for a quorum.
+    ///
+    /// @param paymentKey the file of the bank's payment key, beside which the secret of its seals is kept
+    /// @param directory the bank's `directory.csv`, which need not exist
+    public static Messages open(HostedGateway hosted, Path paymentKey, Path directory, IsoSettings settings) {
+        var roster = hosted.gateway()
+                .confirmRoster(OPENING)
+                .exceptionally(_ -> hosted.gateway().roster())
+                .join();
+        if (!roster.hasBank(hosted.gateway().bank())) throw new UnavailableException("no node has proven the roster");
+        return new Messages(new EmbeddedRoutes(hosted, roster, paymentKey, directory, settings)::call);
+    }
+
+    /// Sends a message of any type, and again while any of it is not final and there is time.
+    public Sent send(byte[] xml, Duration timeout) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Sent sent = sendOnce(xml, timeout);
+        while (!sent.isFinal()) {
+            Duration left = timeout.minusNanos(System.nanoTime() - startNanos).minus(PAUSE);
+            if (left.compareTo(PAUSE) < 0) break;
+            Thread.sleep(PAUSE);
+            sent = merged(sent, sendOnce(xml, left));
+        }
+        return sent;
+    }
+
+    /// The same with one call, as for a pacs.028, whose answer may well be `PDNG`.
+    public Sent sendOnce(byte[] xml, Duration timeout) throws InterruptedException {
+        return Sent.read(routes.call("/v1/messages?timeout_ms=" + millis(timeout), xml));
+    }
+
+    /// A replay would lack the payee's verdict.
+    private static Sent merged(Sent earlier, Sent later) {
+        var statuses = new ArrayList<>(later.statuses());
+        for (int i = 0; i < statuses.size(); i++) {
+            if (earlier.statuses().get(i).isFinal())
+                statuses.set(i, earlier.statuses().get(i));
+        }
+        return new Sent(List.copyOf(statuses), later.text());
+    }
+
+    /// Waits for messages to this bank. The gateway listens from the first call.
+    ///
+    /// @param ack that of the last page, or 0
+    public Page inbox(long ack, Duration timeout) throws InterruptedException {
+        JsonNode page = Json.parse(routes.call("/v1/inbox?ack=" + ack + "&timeout_ms=" + millis(timeout), null));
+        return new Page(
+                page.path("messages").valueStream().map(InboxMessage::new).toList(), Json.integer(page, "ack"));
+    }
+
+    /// Returns the payment's status so far. Its outcome comes to the inbox.
+    public Sent.Status accept(String ref) throws InterruptedException {
+        return accept(ref, "");
+    }
+
+    /// The same, to credit this account of the bank's, such as `B02-7`.
+    public Sent.Status accept(String ref, String account) throws InterruptedException {
+        return Sent.read(routes.call("/v1/messages", Drafts.acceptance(ref, account)))
+                .first();
+    }
+
+    /// Rejects it with a reason such as `AC04`.
+    public Sent.Status reject(String ref, String code) throws InterruptedException {
+        return Sent.read(routes.call("/v1/messages", Drafts.rejection(ref, code)))
+                .first();
+    }
+
+    /// Empty while the offer may yet be paid. Never end one by your own clock.
+    public Optional<InboxMessage> outcome(InboxMessage offer) throws InterruptedException {
+        return unlessPending(pathOf(offer)).map(InboxMessage::new);
+    }
+
+    /// The payee's [PaymentProof] of that outcome, or of a pacs.004 or pacs.009 in the inbox.
+    public Optional<JsonNode> proof(InboxMessage message) throws InterruptedException {
+        String path = message.isPaidUnasked()
+                ? "/v1/feed/" + Json.integer(message.json(), "height") + "/" + Json.integer(message.json(), "index")
+                        + "/receipt"
+                : pathOf(message) + "/proof";
+        return unlessPending(path).map(receipt -> PaymentProof.file(message.xml(), message.text("salt"), receipt));
+    }
+
+    /// The payer's, by id, for each transaction that the ledger has decided. Each shows only
+    /// its own.
+    public Map<UUID, JsonNode> proofs(byte[] xml, Sent sent) throws InterruptedException {
+        Posted posted = Pacs008.readAndKeep(xml, null, Integer.MAX_VALUE);
+        List<byte[]> transactions =
+                PaymentProof.movesMoney(posted) ? posted.recast().cuttings() : List.of();
+        if (transactions.isEmpty() || transactions.size() != sent.statuses().size())
+            throw new Invalid("malformed_message", "this is not a payment or a return with its status report");
+        var proofs = new LinkedHashMap<UUID, JsonNode>();
+        JsonNode roster = null;
+        for (int i = 0; i < transactions.size(); i++) {
+            Sent.Status status = sent.statuses().get(i);
+            if (status.id() == null || !status.position().matches("[0-9]+/[0-9]+")) continue;
+            JsonNode receipt = Json.parse(routes.call("/v1/feed/" + status.position() + "/receipt" + READ, null));
+            var file = PaymentProof.file(new String(transactions.get(i), UTF_8), status.servicerRef(), receipt);
+            if (!status.verdict().isEmpty() && !status.servicerRef().isEmpty()) {
+                long height = Json.integer(receipt, "height");
+                if (roster == null || Json.integer(roster, "height") < height)
+                    roster = Json.parse(routes.call("/v1/roster/proof" + READ + "&min_height=" + height, null));
+                PaymentProof.addVerdict(file, status.verdict(), roster);
+            }
+            proofs.putIfAbsent(status.id(), file);
+        }
+        return proofs;
+    }
+
+    private Optional<JsonNode> unlessPending(String path) throws InterruptedException {
+        return Optional.of(Json.parse(routes.call(path + READ, null)))
+                .filter(json -> !json.path("status").asString("").equals("PDNG"));
+    }
+
+    private static String pathOf(InboxMessage offer) {
+        if (!offer.isOffer()) throw new Invalid("invalid_ticket", "this message is no offer, and has no ticket");
+        return "/v1/inbox/" + URLEncoder.encode(offer.text("ticket"), UTF_8);
+    }
+
+    private static long millis(Duration timeout) {
+        return Math.clamp(timeout.toMillis(), 0, LONGEST_CALL.toMillis());
+    }
+}

@@ -1,0 +1,284 @@
+package meridian.testkit.live;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import meridian.client.ClientSettings;
+import meridian.client.host.GatewayConfig;
+import meridian.client.host.GatewayHost;
+import meridian.gateway.exchange.SignedVerdict;
+import meridian.gateway.iso.Drafts;
+import meridian.gateway.iso.IsoSettings;
+import meridian.gateway.json.Invalid;
+import meridian.gateway.sdk.InboxMessage;
+import meridian.gateway.sdk.Messages;
+import meridian.gateway.sdk.PaymentProof;
+import meridian.gateway.sdk.Sent;
+import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.json.Json;
+import meridian.protocol.proof.Verified;
+import meridian.protocol.proof.Verifier;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.testkit.iso.IsoDocuments;
+import meridian.transport.process.KeyFile;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// B01 and B02 are programs with the SDK, and B03 uses the commands.
+@Timeout(300)
+class SdkMessagesTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    private static Path dir;
+    private static LiveCluster cluster;
+    private static GatewayHost host;
+    private static Messages payer;
+    private static Messages payee;
+    private static Verifier verifier;
+
+    private record Settled(UUID id, Sent sent, InboxMessage outcome, JsonNode ofPayer, JsonNode ofPayee) {}
+
+    @BeforeAll
+    static void start(@TempDir Path temporary) throws Exception {
+        dir = temporary;
+        cluster = LiveCluster.ofFour(dir.resolve("cluster"), 1, 0);
+        verifier = new Verifier(cluster.files().genesis(), Ed25519.SCHEME);
+        host = new GatewayHost();
+        payer = open(0, "B01");
+        payee = open(1, "B02");
+    }
+
+    @AfterAll
+    static void stop() {
+        host.close();
+        cluster.close();
+    }
+
+    @Test
+    void bothSidesHearOneOutcomeAndCanProveIt() throws Exception {
+        for (var story : List.of(
+                List.of("1.00", "", "ACSC", ""),
+                List.of("1.00", "AC04", "RJCT", "AC04"),
+                List.of("99999999.00", "", "RJCT", "AM04"))) {
+            Settled settled = settle(story.get(0), story.get(1));
+            var expected = story.subList(2, 4);
+            assertEquals(
+                    expected,
+                    List.of(settled.sent.first().status(), settled.sent.first().code()));
+            assertEquals(expected, List.of(settled.outcome.status(), settled.outcome.text("code")));
+            var proven = verify(settled.ofPayer).value().status();
+            assertEquals(expected, List.of(proven.status(), proven.code()));
+            var atPayee = verify(settled.ofPayee).value().status();
+            assertEquals(List.of(proven.status(), proven.detail()), List.of(atPayee.status(), atPayee.detail()));
+            assertEquals(
+                    story.get(1),
+                    requireNonNull(verify(settled.ofPayer).value().word()).code());
+        }
+    }
+
+    @Test
+    void aProofWithAnyPartChangedOrBorrowedProvesNothing() throws Exception {
+        JsonNode other = settle("2.00", "").ofPayer;
+        for (String code : List.of("", "AC04")) {
+            JsonNode proof = settle("2.00", code).ofPayer;
+            String message = Json.text(proof, "message");
+            assertFails(proof, "not the transaction", json -> json.put("message", message.replace("B02-1", "B02-9")));
+            assertFails(proof, "not its salt", json -> json.set("salt", other.get("salt")));
+            assertFails(proof, " id", json -> json.set("message", other.get("message")));
+            assertFails(proof, " id", json -> json.set("receipt", other.get("receipt")));
+            assertFails(proof, "another payment", json -> json.set("verdict", other.get("verdict")));
+            assertFails(proof, "older than", json -> json.set("roster", other.get("roster")));
+            assertFails(proof, "goes with", json -> json.remove("roster"));
+            assertFails(proof, "verdict", json -> json.put("verdict", "?"));
+            assertFails(proof, "status", json -> json.put("status", "ACSC"));
+
+            var real = Reader.decode(Base64.getDecoder().decode(Json.text(proof, "verdict")), SignedVerdict::read);
+            var reworded = new SignedVerdict.Word(real.word().ref(), "FRAD", 0, 0);
+            assertFails(proof, "signature is false", saying(new SignedVerdict(reworded, real.path(), real.stamp())));
+            var payersKey = KeyFile.read(dir.resolve("cluster/banks/B01/payment.key"));
+            var root = real.stamp().root();
+            var stamp = new SignedVerdict.Stamp(
+                    root, payersKey.key(), verifier.epochs().domain().sign(payersKey, root));
+            assertFails(proof, "not its bank's", saying(new SignedVerdict(real.word(), real.path(), stamp)));
+        }
+    }
+
+    @Test
+    void aReturnIsPaidOnceUnderItsIdAndBothSidesCanProveIt() throws Exception {
+        UUID original = settle("9.00", "").id;
+        Supplier<byte[]> draft = () -> Drafts.returnOf(original, "R-1", new BigDecimal("4.00"), "EUR", "AC04");
+        byte[] xml = draft.get();
+        Sent sent = payee.send(xml, PATIENCE);
+        assertEquals("ACSC", sent.first().status());
+        assertEquals(sent.first(), payee.send(draft.get(), PATIENCE).first());
+        InboxMessage told = await(payer, InboxMessage::isPaidUnasked);
+        assertEquals(original.toString(), told.text("original_id"));
+        for (JsonNode proof : List.of(
+                payee.proofs(xml, sent).values().iterator().next(),
+                payer.proof(told).orElseThrow()))
+            assertTrue(verify(proof).statement().startsWith("ACSC: B02 has paid"));
+    }
+
+    @Test
+    void aRecallIsPendingUntilTheOtherBankTakesIt() throws Exception {
+        String agent = "<Agt><FinInstnId><ClrSysMmbId><MmbId>%s</MmbId></ClrSysMmbId></FinInstnId></Agt>";
+        Path recall = Files.writeString(
+                dir.resolve("recall.xml"),
+                "<FIToFIPmtCxlReq><Assgnmt><Id>C-1</Id><Assgnr>" + agent.formatted("B04") + "</Assgnr><Assgne>"
+                        + agent.formatted("B02")
+                        + "</Assgne></Assgnmt><Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg></FIToFIPmtCxlReq>");
+        cluster.run("message send B04 --timeout 1", recall).failedWith("pending");
+        var sent = begin(() -> cluster.run("message send B04", recall).succeeded());
+        assertEquals("B04", await(payee, each -> each.type().equals("camt.056")).from());
+        assertTrue(sent.get().contains("delivered"));
+    }
+
+    @Test
+    void whatIsRefusedNamesItsCause() {
+        assertEquals(
+                "malformed_message",
+                assertThrows(Invalid.class, () -> payer.send("<a>".getBytes(UTF_8), PATIENCE))
+                        .reason());
+        assertEquals(
+                "unknown_payment",
+                assertThrows(Invalid.class, () -> payee.accept("MRD" + "0".repeat(32)))
+                        .reason());
+    }
+
+    @Test
+    void theCommandsStoreAnOfferAndAnswerItByItsRef() throws Exception {
+        for (String answer : List.of("accept B03 %s --account B03-7", "reject B03 %s AC06")) {
+            UUID id = UUID.randomUUID();
+            Future<Sent> sent = begin(() -> payer.send(payment(id, "B03-1", "3.00"), PATIENCE));
+            List<String> offers = List.of();
+            while (offers.isEmpty() && !sent.isDone()) {
+                offers = cluster.run("message inbox B03 --out", dir.resolve("inbox"))
+                        .succeeded()
+                        .lines()
+                        .filter(row -> row.startsWith("pacs.008") && row.contains(id.toString()))
+                        .toList();
+            }
+            String ref = offers.getFirst().split(",", -1)[1];
+            assertTrue(Files.readString(dir.resolve("inbox/" + ref + ".pacs.008.xml"))
+                    .contains("B03-1"));
+            String said = cluster.run("message " + String.format(answer, ref)).succeeded();
+            String expected = answer.startsWith("accept") ? "ACSC," : "RJCT,AC06";
+            assertTrue(said.contains(id + "," + expected), said);
+            assertEquals(
+                    expected,
+                    sent.get().first().status() + "," + sent.get().first().code());
+        }
+        assertEquals("100003.00", cluster.balance("B03-7"));
+        cluster.run("message accept B03 MRD00 --account B02-7").failedWith("not an account of B03");
+        cluster.run("message accept B03 MRD00").failedWith("names no single payment");
+    }
+
+    @Test
+    void everyDraftIsValidByItsSchema() throws Exception {
+        assertEquals(List.of("B02"), select(payment(UUID.randomUUID(), "B02-1", "1"), "pacs.008.001.08", "//CdtrAgt"));
+        assertEquals(List.of("B02-7"), select(Drafts.acceptance("MRD0", "B02-7"), "pacs.002.001.10", "//CdtrAcct"));
+        assertEquals(List.of("AC04"), select(Drafts.rejection("MRD0", "AC04"), "pacs.002.001.10", "//Rsn"));
+        assertEquals(
+                List.of("<R&1>"),
+                select(
+                        Drafts.returnOf(UUID.randomUUID(), "<R&1>", BigDecimal.ONE, "EUR", "AC04"),
+                        "pacs.004.001.09",
+                        "//RtrId"));
+    }
+
+    private static List<String> select(byte[] draft, String schema, String nodes) throws Exception {
+        return IsoDocuments.select(new String(draft, UTF_8), schema, nodes, ".");
+    }
+
+    /// @param code empty to accept
+    private static Settled settle(String amount, String code) throws Exception {
+        UUID id = UUID.randomUUID();
+        byte[] xml = payment(id, "B02-1", amount);
+        Future<Sent> sent = begin(() -> payer.send(xml, PATIENCE));
+        InboxMessage offer =
+                await(payee, each -> each.isOffer() && each.id().orElseThrow().equals(id));
+        assertTrue(payee.proof(offer).isEmpty());
+        var _ = code.isEmpty() ? payee.accept(offer.ref()) : payee.reject(offer.ref(), code);
+        InboxMessage outcome =
+                await(payee, each -> each.isOutcome() && each.ref().equals(offer.ref()));
+        return new Settled(
+                id,
+                sent.get(),
+                outcome,
+                requireNonNull(payer.proofs(xml, sent.get()).get(id)),
+                payee.proof(offer).orElseThrow());
+    }
+
+    private static InboxMessage await(Messages bank, Predicate<InboxMessage> wanted) throws InterruptedException {
+        for (long ack = 0; ; ) {
+            Messages.Page page = bank.inbox(ack, PATIENCE);
+            var found = page.messages().stream().filter(wanted).findFirst();
+            if (found.isPresent()) return found.get();
+            ack = page.ack();
+        }
+    }
+
+    /// Stamped ahead, so that a slow machine does not race the limit.
+    private static byte[] payment(UUID id, String to, String amount) {
+        return Drafts.payment(
+                id, "B01-1", to, new BigDecimal(amount), "EUR", Instant.now().plusSeconds(50));
+    }
+
+    private static <T> Future<T> begin(Callable<T> call) {
+        var task = new FutureTask<>(call);
+        Thread.startVirtualThread(task);
+        return task;
+    }
+
+    private static Verified<PaymentProof> verify(JsonNode proof) {
+        return PaymentProof.verify(proof, verifier, dir.resolve("directory.csv"));
+    }
+
+    private static Consumer<ObjectNode> saying(SignedVerdict verdict) {
+        return json -> json.put("verdict", Base64.getEncoder().encodeToString(verdict.encoded()));
+    }
+
+    private static void assertFails(JsonNode proof, String cause, Consumer<ObjectNode> change) {
+        var changed = (ObjectNode) proof.deepCopy();
+        change.accept(changed);
+        String said =
+                assertThrows(MalformedException.class, () -> verify(changed)).toString();
+        assertTrue(said.contains(cause), said);
+    }
+
+    private static Messages open(int bank, String name) throws Exception {
+        Path keys = dir.resolve("cluster/banks/" + name);
+        var config = new GatewayConfig(
+                cluster.files().genesis(),
+                bank,
+                KeyFile.read(keys.resolve("payment.key")),
+                KeyFile.read(keys.resolve("gateway.key")),
+                dir.resolve(name),
+                ClientSettings.DEFAULT.withSpare(true));
+        return Messages.open(
+                host.open(config), keys.resolve("payment.key"), dir.resolve("directory.csv"), IsoSettings.DEFAULT);
+    }
+}

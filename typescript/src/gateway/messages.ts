@@ -1,0 +1,200 @@
+import { setTimeout } from "node:timers/promises";
+import { stringify } from "lossless-json";
+import { z } from "zod";
+import type { Receipt } from "../proof/receipt.js";
+import { parseJson, shaped } from "../wire/json.js";
+import { check } from "../wire/unproven.js";
+import type { Addresses } from "./addresses.js";
+import { type Call, jsonOf, type Reply, request } from "./http.js";
+import { type PaymentStatus, type Return, returnOf, statusesIn, verdictOn } from "./iso.js";
+
+const letter = { from: z.string(), ref: z.string(), xml: z.string() };
+const payment = { ...letter, id: z.string(), amount: z.string().optional(), account: z.string().optional() };
+const ended = { status: z.enum(["ACSC", "RJCT"]), height: z.bigint().optional(), index: z.bigint().optional() };
+
+const offerSchema = z.object({
+  ...payment,
+  type: z.literal("pacs.008"),
+  deadline: z.string(),
+  salt: z.string(),
+  ticket: z.string(),
+});
+
+const outcomeSchema = z.object({
+  ...payment,
+  ...ended,
+  type: z.literal("pacs.002"),
+  code: z.string().optional(),
+  reason: z.string().optional(),
+});
+
+const messageSchema = z.discriminatedUnion("type", [
+  offerSchema,
+  outcomeSchema,
+  z.object({
+    ...payment,
+    ...ended,
+    type: z.enum(["pacs.004", "pacs.009"]),
+    salt: z.string(),
+    original_id: z.string().optional(),
+  }),
+  z.object({ ...letter, type: z.enum(["camt.056", "camt.029"]) }),
+]);
+
+const pageSchema = z.object({ messages: z.array(messageSchema), ack: z.bigint() });
+const deliverySchema = z.object({ status: z.enum(["delivered", "pending"]), reason: z.string().nullish() });
+
+/** A payment that waits for this bank's verdict. */
+export type Offer = z.output<typeof offerSchema>;
+
+/** The final outcome of one. Credit the customer only on `ACSC`, and once for each `ref`. */
+export type OfferOutcome = z.output<typeof outcomeSchema>;
+
+export type InboxMessage = z.output<typeof messageSchema>;
+
+/** The answer to a message. Until it `isFinal`, send the same bytes again. */
+export interface Sent {
+  isFinal: boolean;
+  /** One for each transaction. */
+  statuses: PaymentStatus[];
+  /** In place of those, for a camt.056 or a camt.029. */
+  delivery?: z.output<typeof deliverySchema>;
+  /** As the gateway wrote it. */
+  text: string;
+}
+
+/** What this takes from its `Gateway`. */
+export interface Link {
+  addresses: Addresses;
+  token: string;
+  currency: string;
+  deadline(): number;
+  told(height: bigint): void;
+  read(path: string): Promise<unknown>;
+  receipt(id: string): Promise<Receipt & { file: string }>;
+  checked(receipt: unknown): Receipt & { file: string };
+}
+
+const POLL_MS = 10_000;
+const PAUSE_MS = 250;
+
+/** A payee takes its time, but a frozen gateway must be left well within a payment's limit. */
+const SILENCE_MS = 2500;
+
+const isPassing = ({ status }: Reply) => status >= 500 || status === 429 || status === 408;
+
+/** ISO 20022 between this bank and others. */
+export class Messages {
+  readonly #link: Link;
+
+  constructor(link: Link) {
+    this.#link = link;
+  }
+
+  /** Posts any message, and waits up to the client's timeout for what becomes of it. */
+  async send(xml: string | Uint8Array): Promise<Sent> {
+    const reply = await this.#call("POST", "messages", { type: "application/xml", content: xml });
+    const { text } = reply;
+    if (reply.status !== 200 || text.startsWith("{")) {
+      const delivery = shaped(deliverySchema, jsonOf(reply, this.#link.told));
+      return { isFinal: delivery.status === "delivered", statuses: [], delivery, text };
+    }
+    const statuses = statusesIn(text);
+    check(statuses.length > 0, "the answer is no status report");
+    for (const { height } of statuses) this.#link.told(height ?? 0n);
+    return { isFinal: statuses.every(({ status }) => status !== "PDNG"), statuses, text };
+  }
+
+  /** Answers with the payment's status so far. Its outcome comes to the inbox. */
+  accept(ref: string, account?: string): Promise<Sent> {
+    return this.send(verdictOn(ref, "ACCP", undefined, account));
+  }
+
+  reject(ref: string, code: string): Promise<Sent> {
+    return this.send(verdictOn(ref, "RJCT", code));
+  }
+
+  /** Sends a pacs.004 for all or a part of a payment. */
+  giveBack(terms: Return): Promise<Sent> {
+    return this.send(returnOf(terms, this.#link.currency));
+  }
+
+  /**
+   * What other banks send, from all of the bank's gateways and through any outage, until `stop`. A message may come more
+   * than once, with the same `type` and `ref`. Store each before you take the next, which may acknowledge it.
+   */
+  async *inbox(stop?: AbortSignal): AsyncGenerator<InboxMessage> {
+    const over = new AbortController();
+    const end = () => over.abort();
+    stop?.addEventListener("abort", end);
+    const poll = async (url: string, ack: bigint): Promise<{ url: string; reply?: Reply }> => {
+      while (!over.signal.aborted && !stop?.aborted) {
+        const call = { method: "GET", path: "inbox", query: { ack: `${ack}` }, until: performance.now() + POLL_MS };
+        const reply = await request(url, this.#link.token, call, over.signal).catch(() => undefined);
+        if (reply && !isPassing(reply)) return { url, reply };
+        await setTimeout(PAUSE_MS);
+      }
+      return { url };
+    };
+    const polls = new Map(this.#link.addresses.urls.map((url) => [url, poll(url, 0n)]));
+    try {
+      for (;;) {
+        const { url, reply } = await Promise.race(polls.values());
+        if (!reply) return;
+        const { messages, ack } = shaped(pageSchema, jsonOf(reply, this.#link.told));
+        for (const message of messages) {
+          if ("height" in message) this.#link.told(message.height ?? 0n);
+          yield message;
+        }
+        // To the back, so that a busy gateway cannot keep the other's page waiting.
+        polls.delete(url);
+        polls.set(url, poll(url, ack));
+      }
+    } finally {
+      end();
+      stop?.removeEventListener("abort", end);
+    }
+  }
+
+  /** Undefined while the offer may yet be paid. Never end one by your own clock. */
+  async outcome({ ticket }: Pick<Offer, "ticket">): Promise<OfferOutcome | undefined> {
+    const reply = await this.#call("GET", `inbox/${encodeURIComponent(ticket)}`);
+    if (reply.status === 202) return undefined;
+    const outcome = shaped(outcomeSchema, jsonOf(reply, this.#link.told));
+    this.#link.told(outcome.height ?? 0n);
+    return outcome;
+  }
+
+  /** The payee's file for `meridian verify`, with a receipt that has been checked. Undefined while there is no outcome. */
+  async proofOfOffer(offer: Offer): Promise<string | undefined> {
+    const reply = await this.#call("GET", `inbox/${encodeURIComponent(offer.ticket)}/proof`);
+    if (reply.status === 202) return undefined;
+    const receipt = this.#link.checked(jsonOf(reply, this.#link.told));
+    check(
+      receipt.id === offer.id && receipt.bank === offer.from,
+      `the receipt is for ${receipt.id} of ${receipt.bank}`,
+    );
+    return proofFile({ message: offer.xml, salt: offer.salt, receipt: parseJson(receipt.file) });
+  }
+
+  /** The payer's, for a final status of a pacs.008 with one transaction. `meridian message prove` takes a bulk. */
+  async proofOfSent(xml: string, { id, servicerRef, verdict }: PaymentStatus): Promise<string> {
+    check(id !== undefined && servicerRef !== undefined, "nothing on the ledger is sealed with this transaction");
+    const receipt = parseJson((await this.#link.receipt(id)).file);
+    const signed = verdict === undefined ? {} : { verdict, roster: await this.#link.read("roster/proof") };
+    return proofFile({ message: xml, salt: servicerRef, receipt, ...signed });
+  }
+
+  #call(method: string, path: string, body?: Call["body"]): Promise<Reply> {
+    const call = { method, path, query: {}, body, until: this.#link.deadline() };
+    return this.#link.addresses.call(
+      (url, unwanted) => request(url, this.#link.token, call, unwanted),
+      ({ status, text }) => status < 300 && !/<AddtlInf>(no_quorum|not_the_writer|stopped|unavailable)</.test(text),
+      ({ status }) => status < 300,
+      (reply) => reply.status >= 400 && !isPassing(reply),
+      SILENCE_MS,
+    );
+  }
+}
+
+const proofFile = (parts: object) => `${stringify({ format: "meridian-payment/1", ...parts }, null, 2)}\n`;
