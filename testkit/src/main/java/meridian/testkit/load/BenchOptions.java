@@ -15,11 +15,13 @@ import picocli.CommandLine.Option;
 public final class BenchOptions {
     private static final double MAX_SECONDS = 86_400;
     private static final int MAX_BATCH = 10_000;
+    private static final int MAX_MESSAGES = 1000;
     private static final int LULL_SECONDS = 5;
 
     enum Via {
         SDK,
-        HTTP
+        HTTP,
+        MESSAGES
     }
 
     @Option(names = "--rate", paramLabel = "R", description = "Transfers a second, over all banks and hosts.")
@@ -34,13 +36,14 @@ public final class BenchOptions {
 
     @Option(
             names = "--via",
-            paramLabel = "sdk|http",
-            description = "With sdk (the default), this host's gateways run inside the benchmark until it ends.")
+            paramLabel = "sdk|http|messages",
+            description = "With sdk (the default), this host's gateways run inside the benchmark until it ends."
+                    + " With messages, each transfer is a pacs.008 over HTTP, which the payee's bank accepts.")
     Via via = Via.SDK;
 
     @Option(
             names = "--alone",
-            description = "With --via http: this host sends every bank's load, and no other takes part.")
+            description = "Unless --via sdk: this host sends every bank's load, and no other takes part.")
     boolean alone;
 
     @Option(names = "--warmup", paramLabel = "S", description = "Seconds before measuring (default: 2 to 20, by rate).")
@@ -148,7 +151,9 @@ public final class BenchOptions {
         }
         require(batch >= 1 && batch <= MAX_BATCH, "--batch is from 1 to " + MAX_BATCH);
         require(absentBank == null || (via == Via.SDK && replay == null), "--without needs --via sdk, and no --replay");
-        require(!alone || via == Via.HTTP, "--alone needs --via http");
+        require(!alone || via != Via.SDK, "--alone needs --via http or messages");
+        require(via != Via.MESSAGES || replay == null, "--via messages does not go with --replay");
+        if (via == Via.MESSAGES) batch = Math.min(batch, MAX_MESSAGES);
         require(!ownConnections || via == Via.SDK, "--own-connections needs --via sdk");
         require(feedMillis == 0 || (feeds && feedMillis > 0), "--feed-ms needs --feeds, and cannot be negative");
         require(lull().isEmpty() || replay == null, "--step-from does not go with --replay");

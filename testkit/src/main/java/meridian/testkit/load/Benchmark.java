@@ -82,6 +82,7 @@ public final class Benchmark {
         var after = new FutureTask<>(() -> exports.balances(lastHeight.get()));
         HostRun own;
         Transcript transcript;
+        List<String> wrongAtPayees;
         try (var convener = new Convener(cluster, banks());
                 Doors doors = openDoors()) {
             Start start = start(before.get());
@@ -100,6 +101,7 @@ public final class Benchmark {
                 return lastHeight.get();
             };
             transcript = convener.collect(own.drive(measuring, ending), own.figures());
+            wrongAtPayees = doors.wrongAtPayees(own.traffic(), start.height());
         }
         Figures figures = own.figures();
         report.setAll(Report.of(figures, transcript, spellings.banks()));
@@ -107,11 +109,15 @@ public final class Benchmark {
         long feedsBehind = Report.addFeeds(report, transcript.feeds(), figures.credits(), lastHeight.get());
         long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
         Findings findings = check(exports, own.traffic(), transcript, before.get(), after.get());
+        wrongAtPayees.forEach(wrong -> findings.add(() -> wrong));
+        if (options.via == BenchOptions.Via.MESSAGES) report.put("timed_out", findings.timedOut());
         Report.addFindings(report, findings);
         if (findings.count() > 0)
             throw new CommandFailure(
                     findings.count() + " wrong: " + findings.examples().getFirst());
         if (unfinished > 0) throw new CommandFailure(unfinished + " transfers had no certified outcome in the end");
+        if (findings.timedOut() > 0)
+            throw new CommandFailure(findings.timedOut() + " messages were rejected because their limit passed");
         if (feedsBehind > 0) throw new CommandFailure(feedsBehind + " banks had not read their feeds to the end");
     }
 
@@ -139,8 +145,11 @@ public final class Benchmark {
 
     private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
         try (Doors doors = openDoors()) {
-            var own = new HostRun(workload, guest.join(workload.terms()), doors.byBank());
+            Start start = guest.join(workload.terms());
+            var own = new HostRun(workload, start, doors.byBank());
             guest.handIn(own.drive(onMeasuring, guest::end), own.figures());
+            List<String> wrong = doors.wrongAtPayees(own.traffic(), start.height());
+            if (!wrong.isEmpty()) throw new CommandFailure(wrong.size() + " wrong: " + wrong.getFirst());
         }
     }
 
@@ -155,15 +164,19 @@ public final class Benchmark {
                 banks(),
                 spellings,
                 hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS,
-                options.await);
+                options.await,
+                options.via == BenchOptions.Via.MESSAGES);
     }
 
     /// The run's own record is enough if it explains every balance. Listing all transfers takes far longer, and is
     /// needed only if someone else has paid meanwhile, or something is wrong.
-    private static Findings check(
+    private Findings check(
             NodeExports exports, Traffic traffic, Transcript transcript, Balances opening, Balances closing)
             throws InterruptedException {
-        Supplier<Checker> checkers = () -> new Checker(traffic, transcript, opening, closing);
+        Supplier<Checker> checkers = () -> {
+            var checker = new Checker(traffic, transcript, opening, closing);
+            return options.via == BenchOptions.Via.MESSAGES ? checker.withDeadlines() : checker;
+        };
         Findings findings = checkers.get().finish();
         if (findings.count() == 0) return findings;
         Terminal.note("the run alone does not explain the ledger; checking again with all that a node lists");

@@ -30,6 +30,7 @@ public final class Checker implements Consumer<Posting> {
     private final ExpectedFeeds feeds;
     private final Queue<Reading> readings;
     private final Findings findings = new Findings();
+    private boolean hasDeadlines;
     private BitSet @Nullable [] answered;
 
     // The last of our own transfers that was replayed, and its position.
@@ -53,6 +54,12 @@ public final class Checker implements Consumer<Posting> {
                 .toList());
         for (Transcript.Revision revision : transcript.revisions())
             findings.add(() -> "the early answer " + revision.early() + " ended as " + revision.later());
+    }
+
+    /// For a run of messages, any of which may be cancelled or declined by its deadline.
+    public Checker withDeadlines() {
+        hasDeadlines = true;
+        return this;
     }
 
     /// Takes the postings after the opening height, in order.
@@ -130,7 +137,8 @@ public final class Checker implements Consumer<Posting> {
         lastIdHigh = transfer.idHigh;
         lastIdLow = transfer.idLow;
         Outcome expected = model.decide(transfer, certified.payerSlot, certified.payeeSlot, actual);
-        if (actual != expected)
+        if (hasDeadlines && (actual == Outcome.CANCELLED || actual == Outcome.DEADLINE_PASSED)) findings.addTimedOut();
+        else if (actual != expected)
             findings.add(() -> at(height, index) + " the outcome is " + actual + " and not " + expected);
         // Follow the ledger, so that one wrong outcome counts once.
         if (actual == Outcome.APPLIED) move(height, index, transfer, certified.payerSlot, certified.payeeSlot);

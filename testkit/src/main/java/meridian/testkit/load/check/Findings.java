@@ -10,9 +10,19 @@ public final class Findings {
 
     private final List<String> examples = new ArrayList<>();
     private long count;
+    private long timedOut;
 
-    void add(Supplier<String> description) {
+    public void add(Supplier<String> description) {
         if (count++ < MAX_EXAMPLES) examples.add(description.get());
+    }
+
+    void addTimedOut() {
+        timedOut++;
+    }
+
+    /// Messages that ended in a certified rejection because their limit passed, which is not wrong.
+    public long timedOut() {
+        return timedOut;
     }
 
     public long count() {

@@ -23,8 +23,6 @@ final class HttpDoor implements Door {
     /// Twice the usual wait across sites.
     private static final long SILENCE_NANOS = 100_000_000;
 
-    private static final int MAX_PER_REQUEST = 10_000;
-
     /// How many calls one wait is divided among. Then 64 connections last through a wait of twenty times the usual.
     private static final int CALLS_IN_A_WAIT = 16;
 
@@ -145,7 +143,7 @@ final class HttpDoor implements Door {
         var request = new ArrayList<Call>();
         int count = 0;
         for (Call call : calls) {
-            if (count + call.transfers.count() > MAX_PER_REQUEST && count > 0) {
+            if (count + call.transfers.count() > gateways.get(position).maxPerRequest() && count > 0) {
                 post(position, List.copyOf(request));
                 request.clear();
                 count = 0;

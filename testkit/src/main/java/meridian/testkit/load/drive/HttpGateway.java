@@ -44,6 +44,8 @@ import tools.jackson.databind.json.JsonMapper;
 /// One gateway's HTTP API. The gateway verifies each certificate before it answers.
 final class HttpGateway {
     private static final String TRANSFERS = "/v1/transfers?timeout_ms=10000&await=";
+    private static final String MESSAGES = "/v1/messages?timeout_ms=10000&await=";
+    private static final int MAX_PER_REQUEST = 10_000;
 
     /// Nothing of the request was sent.
     private static final int TOO_MANY_REQUESTS = 429;
@@ -54,17 +56,25 @@ final class HttpGateway {
     private final HttpConnections connections;
     private final Spellings spellings;
     private final int bank;
+    private final @Nullable PaymentMessages messages;
     private final String host;
     private final String authorization;
     private final TransferFields transfer = new TransferFields();
     private final StringBuilder body = new StringBuilder();
     private volatile long restarts;
 
-    HttpGateway(IoThreads threads, Entry gateway, @Nullable SslContext tls, int maxConnections, Spellings spellings) {
+    HttpGateway(
+            IoThreads threads,
+            Entry gateway,
+            @Nullable SslContext tls,
+            int maxConnections,
+            Spellings spellings,
+            boolean byMessage) {
         URI url = URI.create(gateway.url());
         this.connections = new HttpConnections(threads, url, tls, maxConnections);
         this.spellings = spellings;
         this.bank = spellings.bankIndex(gateway.bank());
+        this.messages = byMessage ? new PaymentMessages(spellings, bank) : null;
         this.host = url.getAuthority();
         this.authorization = "Bearer " + gateway.token();
     }
@@ -79,6 +89,43 @@ final class HttpGateway {
 
     /// Some thread later gives `listener` the answers in order: fewer or none, if the request failed.
     void pay(List<Transfers> all, Await await, Consumer<List<Answer>> listener) {
+        String path = (messages == null ? TRANSFERS : MESSAGES) + await.label();
+        connections.send(
+                request(HttpMethod.POST, path, messages == null ? json(all) : messages.write(all)), response -> {
+                    var answers = new ArrayList<Answer>();
+                    try {
+                        if (response != null && response.status().code() == TOO_MANY_REQUESTS) {
+                            int count = all.stream().mapToInt(Transfers::count).sum();
+                            answers.addAll(
+                                    Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED)));
+                        } else if (response != null && messages != null) {
+                            answers.addAll(
+                                    PaymentMessages.read(response.content().toString(US_ASCII)));
+                        } else if (response != null) {
+                            readOutcomes(response, answers::add);
+                        }
+                    } finally {
+                        listener.accept(answers);
+                    }
+                });
+    }
+
+    int maxPerRequest() {
+        return messages == null ? MAX_PER_REQUEST : PaymentMessages.MAX_PER_REQUEST;
+    }
+
+    /// A GET if there is no content. It fails unless the answer is a 200.
+    CompletableFuture<byte[]> call(String path, String content) {
+        var answer = new CompletableFuture<byte[]>();
+        connections.send(request(content.isEmpty() ? HttpMethod.GET : HttpMethod.POST, path, content), response -> {
+            if (response != null && response.status().code() == 200)
+                answer.complete(ByteBufUtil.getBytes(response.content()));
+            else answer.completeExceptionally(new IOException("no answer"));
+        });
+        return answer;
+    }
+
+    private String json(List<Transfers> all) {
         boolean isArray = all.size() > 1 || all.getFirst().count > 1;
         body.setLength(0);
         if (isArray) body.append('[');
@@ -87,19 +134,7 @@ final class HttpGateway {
         }
         body.setLength(body.length() - 1);
         if (isArray) body.append(']');
-        connections.send(request(HttpMethod.POST, TRANSFERS + await.label(), body.toString()), response -> {
-            var answers = new ArrayList<Answer>();
-            try {
-                if (response != null && response.status().code() == TOO_MANY_REQUESTS) {
-                    int count = all.stream().mapToInt(Transfers::count).sum();
-                    answers.addAll(Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED)));
-                } else if (response != null) {
-                    readOutcomes(response, answers::add);
-                }
-            } finally {
-                listener.accept(answers);
-            }
-        });
+        return body.toString();
     }
 
     private void appendTransfer(Traffic traffic, int sequence) {
@@ -157,7 +192,9 @@ final class HttpGateway {
         request.headers()
                 .set(HttpHeaderNames.HOST, host)
                 .set(HttpHeaderNames.AUTHORIZATION, authorization)
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+                .set(
+                        HttpHeaderNames.CONTENT_TYPE,
+                        content.startsWith("<") ? HttpHeaderValues.APPLICATION_XML : HttpHeaderValues.APPLICATION_JSON)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, content.length());
         return request;
     }
