@@ -31,6 +31,9 @@ final class BankQueue {
     private final PoolIndex allBanks;
     private ChainHead ordered = ChainHead.EMPTY;
     private ChainHead reached = ChainHead.EMPTY;
+    private int openings;
+    /// No batch here has a higher one. Most looks are for the batch after the last, and end at this.
+    private long highestSequence;
     private int bytes;
     private long heapBytes;
     private @Nullable Hash awaited;
@@ -51,6 +54,8 @@ final class BankQueue {
         if (known != null && urgent) byPosition.put(Position.of(batch), known);
         if (known != null || isSpent(batch) || !hasRoomFor(source)) return false;
         if (full && urgent) makeRoom();
+        if (batch.header().isOpening()) openings++;
+        highestSequence = Math.max(batch.header().sequence(), inArrivalOrder.isEmpty() ? 0 : highestSequence);
         inArrivalOrder.put(batch.hash(), pooled);
         allBanks.add(pooled);
         heapBytes += pooled.heapBytes();
@@ -109,12 +114,12 @@ final class BankQueue {
     /// A batch that applies at this head. An opening goes first, since it voids the others.
     @Nullable
     Pooled next(ChainHead head) {
-        Pooled opening = byPosition.get(new Position(head.opening(), 0));
+        Pooled opening = openings > 0 ? byPosition.get(new Position(head.opening(), 0)) : null;
         return opening != null ? opening : after(head);
     }
 
     private @Nullable Pooled after(ChainHead head) {
-        return head.isOpen() ? byPosition.get(new Position(head.batch(), head.sequence() + 1)) : null;
+        return head.sequence() < highestSequence && head.isOpen() ? byPosition.get(new Position(head.batch(), head.sequence() + 1)) : null;
     }
 
     /// The sequence up to which the chain goes on here without a gap.
@@ -165,6 +170,7 @@ final class BankQueue {
     private void remove(Pooled pooled) {
         Batch batch = pooled.batch();
         inArrivalOrder.remove(batch.hash());
+        if (batch.header().isOpening()) openings--;
         allBanks.remove(pooled);
         heapBytes -= pooled.heapBytes();
         byPosition.remove(Position.of(batch), pooled);
