@@ -119,7 +119,9 @@ final class BankQueue {
     }
 
     private @Nullable Pooled after(ChainHead head) {
-        return head.sequence() < highestSequence && head.isOpen() ? byPosition.get(new Position(head.batch(), head.sequence() + 1)) : null;
+        return head.sequence() < highestSequence && head.isOpen()
+                ? byPosition.get(new Position(head.batch(), head.sequence() + 1))
+                : null;
     }
 
     /// The sequence up to which the chain goes on here without a gap.

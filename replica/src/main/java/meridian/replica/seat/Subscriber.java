@@ -6,17 +6,24 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Executed;
 import meridian.protocol.message.ClientMessage.Subscribe;
 import meridian.protocol.port.Network;
+import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Commit;
 
 /// One gateway's subscription, with the statements that wait for its next frame. A frame costs both ends far more than
 /// its bytes do, so a statement that no caller is waiting for rides with one that is.
 final class Subscriber {
+    /// A larger frame would save nothing.
+    private static final int FULL_BYTES = 16 << 10;
+
+    private static final int PROOF_BYTES = 768;
+
     private final Peer.Gateway gateway;
     private final Network network;
     private final List<Executed.Push> waiting = new ArrayList<>();
     private Subscribe wishes;
     private long renewedNanos;
     private long dueNanos;
+    private int resultBytes;
     private long newsNanos;
     private long announcedHeight;
 
@@ -57,15 +64,18 @@ final class Subscriber {
         return !waiting.isEmpty();
     }
 
-    /// Sends the statement now, or keeps it for the next frame, though not past this time.
-    void add(Executed.Push push, long latestNanos) {
+    /// Keeps the statement for the next frame, though not past this time. Says whether callers are waiting for it.
+    boolean add(Executed.Push push, long latestNanos) {
         if (waiting.isEmpty() || latestNanos - dueNanos < 0) dueNanos = latestNanos;
         waiting.add(push);
-        if (isAwaited(push) || waiting.size() == Executed.MAX_PUSHES) flush();
+        for (BatchProof proof : push.batches())
+            resultBytes += PROOF_BYTES + proof.outcomes().size();
+        if (waiting.size() == Executed.MAX_PUSHES || resultBytes >= FULL_BYTES) flush();
+        return isAwaited(push);
     }
 
     void flushIfDue(long nowNanos) {
-        if (hasWaiting() && dueNanos - nowNanos <= 0) flush();
+        if (dueNanos - nowNanos <= 0) flush();
     }
 
     private boolean isAwaited(Executed.Push push) {
@@ -73,8 +83,10 @@ final class Subscriber {
         return push.signed().statement() instanceof Commit ? wishes.awaitsCommits() : wishes.awaitsLocked();
     }
 
-    private void flush() {
+    void flush() {
+        if (!hasWaiting()) return;
         network.send(gateway, new Executed(List.copyOf(waiting)));
         waiting.clear();
+        resultBytes = 0;
     }
 }

@@ -36,6 +36,7 @@ final class Subscribers {
     private final Loop loop;
     private final Network network;
     private final Map<Integer, LinkedHashMap<Peer.Gateway, Subscriber>> byBank = new HashMap<>();
+    private final Set<Subscriber> awaiting = new LinkedHashSet<>();
     private final Set<Subscriber> lingering = new LinkedHashSet<>();
 
     Subscribers(Loop loop, Network network) {
@@ -86,9 +87,19 @@ final class Subscribers {
 
     /// @param onlyConfirms it is a COMMIT that follows this member's locked OUTCOME
     void push(Subscriber to, Executed.Push push, boolean onlyConfirms) {
-        to.add(push, loop.nanoTime() + (onlyConfirms && areMany() ? CONFIRMATION_LINGER_NANOS : LINGER_NANOS));
-        if (areMany() && push.signed().statement() instanceof Commit) to.hasNews(loop.nanoTime());
-        if (to.hasWaiting() && lingering.add(to) && lingering.size() == 1) loop.after(LINGER_NANOS, this::flushDue);
+        long nowNanos = loop.nanoTime();
+        boolean isAwaited =
+                to.add(push, nowNanos + (onlyConfirms && areMany() ? CONFIRMATION_LINGER_NANOS : LINGER_NANOS));
+        if (isAwaited && awaiting.add(to) && awaiting.size() == 1) loop.post(this::flushAwaited);
+        if (areMany() && push.signed().statement() instanceof Commit) to.hasNews(nowNanos);
+        if (!isAwaited && lingering.add(to) && lingering.size() == 1) loop.after(LINGER_NANOS, this::flushDue);
+    }
+
+    /// It runs behind the results that are already queued. So the later this member is, the fewer frames it writes,
+    /// whatever the gateways wish for.
+    private void flushAwaited() {
+        awaiting.forEach(Subscriber::flush);
+        awaiting.clear();
     }
 
     private void flushDue() {
