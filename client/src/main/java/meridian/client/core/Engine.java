@@ -428,6 +428,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         receipts.review();
         balances.tick();
         floor.tick();
+        feedPace.tick(TICK.toNanos());
         if (tenure.isLive()) survey.tick();
         tenure.tick();
         spare.tick();

@@ -336,7 +336,7 @@ public final class Gateway implements Receiver {
                 true,
                 true,
                 timeout,
-                aboveFloor(minHeight, (floor, deadline) -> engine.balances.of(account, floor, deadline)));
+                aboveFloor(minHeight, false, (floor, deadline) -> engine.balances.of(account, floor, deadline)));
     }
 
     /// The next page of the bank's debits and credits, from a height and index on. At the end of the feed it waits
@@ -349,6 +349,7 @@ public final class Gateway implements Receiver {
         var position = new FeedPosition(fromHeight, fromIndex, restarts);
         var reading = aboveFloor(
                 minHeight,
+                roster().banks().size() > Roster.FEW_BANKS,
                 (floor, deadline) -> engine.reads
                         .feed(fromHeight, fromIndex, floor, hasCaller, deadline)
                         .thenCompose(page -> engine.rosters.named(page, deadline)));
@@ -454,13 +455,13 @@ public final class Gateway implements Receiver {
     }
 
     private <T> CompletableFuture<T> read(long minHeight, Duration timeout, Reading<T> body) {
-        return offer(true, false, timeout, aboveFloor(minHeight, body));
+        return offer(true, false, timeout, aboveFloor(minHeight, false, body));
     }
 
-    private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, Reading<T> body) {
+    private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, boolean isPatient, Reading<T> body) {
         return deadline -> engine.reads.whileLive(() -> {
             engine.survey.reading();
-            return engine.floor.above(minHeight, hasOwnFloor, deadline, floor -> body.at(floor, deadline));
+            return engine.floor.above(minHeight, hasOwnFloor, isPatient, deadline, floor -> body.at(floor, deadline));
         });
     }
 

@@ -1,8 +1,8 @@
 package meridian.client.core.read;
 
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import meridian.client.Feed;
@@ -25,8 +25,10 @@ public final class FeedPace {
     /// A small bank's pages of history are nearly empty, and must not be held back.
     private static final int BLOCKS_BEHIND = 200;
 
+    private record Wait(long endNanos, long lengthNanos) {}
+
     private final Loop loop;
-    private final Set<Runnable> waiting = new LinkedHashSet<>();
+    private final Map<Runnable, Wait> waiting = new LinkedHashMap<>();
     private long dueNanos;
 
     public FeedPace(Loop loop) {
@@ -44,7 +46,7 @@ public final class FeedPace {
         move(costNanos);
         var due = new CompletableFuture<Boolean>();
         Runnable start = () -> due.complete(true);
-        waiting.add(start);
+        waiting.put(start, new Wait(now + waitNanos, waitNanos));
         if (waitNanos > 0) loop.after(waitNanos, () -> release(start));
         else release(start);
         return due.thenCompose(_ -> read.get()).thenApply(page -> {
@@ -54,13 +56,22 @@ public final class FeedPace {
         });
     }
 
+    /// A long wait ends at its last tick. Gateways that share connections tick together, so their polls share packets.
+    public void tick(long tickNanos) {
+        if (waiting.isEmpty()) return;
+        long nextNanos = loop.nanoTime() + tickNanos;
+        new LinkedHashMap<>(waiting).forEach((start, wait) -> {
+            if (wait.lengthNanos > tickNanos && wait.endNanos - nextNanos <= 0) release(start);
+        });
+    }
+
     /// For a gateway that has stopped, whose reads then fail.
     public void releaseAll() {
-        List.copyOf(waiting).forEach(this::release);
+        List.copyOf(waiting.keySet()).forEach(this::release);
     }
 
     private void release(Runnable start) {
-        if (waiting.remove(start)) start.run();
+        if (waiting.remove(start) != null) start.run();
     }
 
     private void move(long nanos) {

@@ -40,13 +40,20 @@ public final class Floor {
     /// Longer than a block takes from its first vote to a standby.
     private static final long DOUBT_NANOS = 200_000_000;
 
+    /// How much longer patient reads wait before a second poll. The farthest member answers the first by then.
+    private static final long PATIENCE_NANOS = 50_000_000;
+
     private static final int MAX_ROUNDS = 32;
     private static final int MAX_WAITING = 65_536;
 
-    private record Waiter(long deadlineNanos, CompletableFuture<Long> floor) {}
+    private record Waiter(long deadlineNanos, boolean isPatient, CompletableFuture<Long> floor) {}
 
     /// @param reports each member's first since this poll, which is its lowest
-    private record Round(long number, Map<String, Long> reports, List<Waiter> waiters) {}
+    private record Round(long number, Map<String, Long> reports, List<Waiter> waiters) {
+        boolean isPatient() {
+            return waiters.stream().allMatch(Waiter::isPatient);
+        }
+    }
 
     /// A read at a polled height that has no certificate yet.
     private record Hopeful<T>(
@@ -96,9 +103,14 @@ public final class Floor {
     /// Runs a read that begins now at its floor.
     ///
     /// @param isOwn the caller says that it has seen nothing above `minHeight`, so the members need not be asked
+    /// @param isPatient it would rather wait for the farthest members than have all polled twice
     public <T> CompletableFuture<T> above(
-            long minHeight, boolean isOwn, long deadlineNanos, LongFunction<CompletableFuture<T>> read) {
-        var floor = isOwn && minHeight > 0 ? completedFuture(minHeight) : polled(minHeight, deadlineNanos);
+            long minHeight,
+            boolean isOwn,
+            boolean isPatient,
+            long deadlineNanos,
+            LongFunction<CompletableFuture<T>> read) {
+        var floor = isOwn && minHeight > 0 ? completedFuture(minHeight) : polled(minHeight, isPatient, deadlineNanos);
         return floor.thenCompose(height -> {
             CompletableFuture<T> result = read.apply(height);
             if (height > Math.max(minHeight, certifiedHeight()))
@@ -107,8 +119,8 @@ public final class Floor {
         });
     }
 
-    private CompletableFuture<Long> polled(long minHeight, long deadlineNanos) {
-        return confirm(deadlineNanos)
+    private CompletableFuture<Long> polled(long minHeight, boolean isPatient, long deadlineNanos) {
+        return confirm(isPatient, deadlineNanos)
                 .thenApply(confirmed -> Math.max(confirmed, Math.max(minHeight, certifiedHeight())));
     }
 
@@ -153,8 +165,12 @@ public final class Floor {
 
     /// A height at or above every one that is certified now.
     public CompletableFuture<Long> confirm(long deadlineNanos) {
+        return confirm(false, deadlineNanos);
+    }
+
+    private CompletableFuture<Long> confirm(boolean isPatient, long deadlineNanos) {
         if (waiting >= MAX_WAITING) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
-        var waiter = new Waiter(deadlineNanos, new CompletableFuture<>());
+        var waiter = new Waiter(deadlineNanos, isPatient, new CompletableFuture<>());
         gathered.add(waiter);
         waiting++;
         if (rounds.size() < MAX_ROUNDS) planPoll();
@@ -181,7 +197,7 @@ public final class Floor {
             boolean isNews =
                     round.number <= report.number() && round.reports.putIfAbsent(from.name(), report.height()) == null;
             // If these are all who answer, only their next reports can vouch for the highest.
-            if (isNews && round.reports.size() == committee.quorum()) planPoll();
+            if (isNews && round.reports.size() == committee.quorum() && !round.isPatient()) planPoll();
         }
         settle();
     }
@@ -224,7 +240,7 @@ public final class Floor {
     /// A later poll serves an earlier read as well, so if its floor is lower, the read is also tried there.
     private <T> void doubt(Hopeful<T> hopeful) {
         if (hopeful.result.isDone() || hopeful.height <= Math.max(hopeful.minHeight, certifiedHeight())) return;
-        var _ = polled(hopeful.minHeight, hopeful.deadlineNanos).thenAccept(height -> {
+        var _ = polled(hopeful.minHeight, false, hopeful.deadlineNanos).thenAccept(height -> {
             if (height < hopeful.height && !hopeful.result.isDone()) {
                 var _ = hopeful.read.apply(height).thenAccept(hopeful.result::complete);
             }
@@ -247,11 +263,13 @@ public final class Floor {
     public void poll() {
         lastNumber++;
         if (!gathered.isEmpty()) {
-            if (rounds.isEmpty()) nextPollNanos = loop.nanoTime() + silence.failed();
             // A later poll serves an earlier read as well.
             if (rounds.size() == MAX_ROUNDS) gathered.addAll(0, rounds.removeLast().waiters);
             rounds.add(new Round(lastNumber, new HashMap<>(), gathered));
             gathered = new ArrayList<>();
+            if (rounds.size() == 1)
+                nextPollNanos =
+                        loop.nanoTime() + silence.failed() + (rounds.element().isPatient() ? PATIENCE_NANOS : 0);
         }
         network.broadcast(Nodes.peersOf(certificates.epochs().current()), new ClientMessage.Poll(lastNumber));
     }

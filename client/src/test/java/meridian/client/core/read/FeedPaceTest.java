@@ -2,13 +2,19 @@ package meridian.client.core.read;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import meridian.client.Feed;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedSection;
 import meridian.protocol.wire.Bytes;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -18,7 +24,7 @@ class FeedPaceTest {
             new FeedSection(1, new Bytes(new byte[55])).entries().getFirst();
 
     /// Its clock jumps to each task.
-    private static final class JumpingLoop implements Loop {
+    private static class JumpingLoop implements Loop {
         long now;
 
         @Override
@@ -41,6 +47,28 @@ class FeedPaceTest {
         public long wallMillis() {
             return 0;
         }
+    }
+
+    @Test
+    void aLongWaitEndsAtItsLastTickAndAShortOneOnTime() {
+        var loop = new JumpingLoop() {
+            @Override
+            public void after(long delayNanos, Runnable task) {}
+        };
+        var pace = new FeedPace(loop);
+        Supplier<CompletableFuture<Feed>> read = () -> completedFuture(new Feed(List.of(), 1, 1));
+        CompletableFuture<Feed> call;
+        do call = pace.paced(1000, true, 10 * SECOND, read);
+        while (call.isDone());
+        var brief = pace.paced(1000, true, SECOND / 20, read);
+
+        loop.now = 320_000_000;
+        pace.tick(SECOND / 20);
+        assertFalse(call.isDone());
+        loop.now += SECOND / 20;
+        pace.tick(SECOND / 20);
+        assertTrue(call.isDone());
+        assertFalse(brief.isDone());
     }
 
     /// A read takes 20 ms, so a reader that is not held back makes 50 calls a second.
