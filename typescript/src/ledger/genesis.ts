@@ -4,6 +4,7 @@ import { join, list, optional, text, unsigned } from "../wire/encode.js";
 import { hexOf, parseJson, shaped, unsignedOf } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
 import type { Committee } from "./committee.js";
+import { acrossSites } from "./seats.js";
 
 /** The one thing that a verifier trusts. Compare `hash` with the one that the banks published. */
 export interface Genesis {
@@ -60,21 +61,23 @@ export function parseGenesis(json: string): Genesis {
   const purpose = file.format.replace("meridian-", "");
   const hash = hashUnder(purpose, rules === undefined ? content : join(unsigned(2, rules), content));
   check(hash.equals(file.hash), "the genesis does not match its hash");
+  const listed = banks.flatMap(foundingSeats);
+  const seats = rules !== undefined && rules >= 3n ? acrossSites(listed) : listed;
   return {
     hash,
     currency: file.currency,
     decimals: Number(file.decimals),
     banks: banks.map(({ name }) => name),
-    committee: { epoch: 1n, firstHeight: 1n, members: banks.flatMap(foundingMembers) },
+    committee: { epoch: 1n, firstHeight: 1n, members: seats.map(({ member }) => member) },
   };
 }
 
-function foundingMembers(bank: z.output<typeof bankSchema>, bankIndex: number) {
+function foundingSeats(bank: z.output<typeof bankSchema>, bankIndex: number) {
   return bank.nodes
     .filter(({ role }) => role === "core")
-    .map(({ name, voting_key }) => {
+    .map(({ name, location, voting_key }) => {
       check(voting_key, `${name} has no voting key`);
-      return { node: name, bankIndex, bank: bank.name, key: voting_key };
+      return { site: location?.split("/")[0], member: { node: name, bankIndex, bank: bank.name, key: voting_key } };
     });
 }
 

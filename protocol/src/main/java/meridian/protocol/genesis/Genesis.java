@@ -22,6 +22,7 @@ import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.roster.SeatOrder;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
@@ -52,7 +53,7 @@ public final class Genesis implements Writable {
 
     /// Banks take their indexes, and core nodes their seats, in the order of the banks' names. So everyone who
     /// holds the same descriptions builds the same genesis, in whatever order they came. It has the oldest format
-    /// that fits its rules.
+    /// that fits its rules. From version 3 of the rules the seats then [cross sites][SeatOrder].
     public Genesis(
             int rulesVersion,
             String currency,
@@ -79,7 +80,8 @@ public final class Genesis implements Writable {
         this.decimals = decimals;
         this.opening = opening;
         this.founders = inIndexOrder(founders);
-        this.roster = foundingRoster(this.founders, parameters);
+        Roster listed = foundingRoster(this.founders, parameters);
+        this.roster = NewForms.holdUnder(rulesVersion) ? new SeatOrder(listed).acrossSites() : listed;
         this.hash = Sha256.of("genesis/" + format, this);
     }
 

@@ -56,7 +56,8 @@ public sealed interface ConsensusMessage extends Message {
                     in -> new RestartAnswer(in.i64(), in.u64(), in.u64(), in.list(8, Signed::readAny)))
             .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)))
             .with(17, Beat.class, _ -> new Beat())
-            .with(18, EarlyCertified.class, in -> new EarlyCertified(Certificate.readOutcome(in)));
+            .with(18, EarlyCertified.class, in -> new EarlyCertified(Certificate.readOutcome(in)))
+            .with(19, Urge.class, in -> new Urge(in.u64(), in.u64(), in.u8()));
 
     @Override
     default Lane lane() {
@@ -327,6 +328,15 @@ public sealed interface ConsensusMessage extends Message {
     record Beat() implements ConsensusMessage {
         @Override
         public void write(Writer out) {}
+    }
+
+    /// Asks the leader in this seat to hand over, because a batch has waited too long. Only under version 3 of the
+    /// rules.
+    record Urge(long epoch, long view, int leader) implements ConsensusMessage {
+        @Override
+        public void write(Writer out) {
+            out.u64(epoch).u64(view).u8(leader);
+        }
     }
 
     /// A hint for the leader.

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
@@ -12,9 +13,9 @@ import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
-/// When to ask whom for what blocks lack: after a short wait, since most of it is on its way; first the leader, then
-/// each member in turn, and less often with each round. Repeats for batches are held back by each member's [Debt].
-/// A want that is no longer repeated is forgotten.
+/// When to ask whom for what blocks lack: after a short wait, since most of it is on its way; first the leader,
+/// then each member that is heard in turn, and less often with each round. Repeats for batches are held back by
+/// each member's [Debt]. A want that is no longer repeated is forgotten.
 public final class Wants {
     /// A header comes with this many of its ancestors at most.
     public static final int ANCESTORS = 64;
@@ -46,10 +47,12 @@ public final class Wants {
     private final Timing timing;
     private final int seats;
     private final int self;
+    private final IntPredicate isGone;
     private final List<Debt> debts;
     private final Map<Lack, Want> wants = new LinkedHashMap<>();
 
-    public Wants(Timing timing, int seats, int self) {
+    public Wants(Timing timing, int seats, int self, IntPredicate isGone) {
+        this.isGone = isGone;
         this.timing = timing;
         this.seats = seats;
         this.self = self;
@@ -97,7 +100,7 @@ public final class Wants {
             List<Hash> lacking = missing.apply(lack);
             for (int attempt = want.attempts; attempt < want.attempts + seats; attempt++) {
                 int seat = (leader + attempt) % seats;
-                if (seat == self) continue;
+                if (seat == self || isGone.test(seat)) continue;
                 Debt debt = debts.get(seat);
                 List<Hash> asked = lack.isHeader() || want.attempts == 0 ? lacking : debt.allows(lacking, nowNanos);
                 if (asked.isEmpty()) continue;

@@ -12,16 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /// Hands final blocks to execution, in order and each once, while the journal records the decision.
 final class Finalizer {
+    /// A final block, and the certificate that made it so.
+    private record Target(Hash block, long height, @Nullable Certificate<?> ground) {}
+
     private final Surroundings around;
     private final BlockTree tree;
     private final SigningGuard guard;
 
-    private Hash target;
+    private Target newest;
 
-    /// The certificate that made the target final.
-    private @Nullable Certificate<?> ground;
+    /// A member that must fetch each header never has the newest, so it keeps to one target until that is
+    /// delivered.
+    private Target sought;
 
-    private long height;
     private Hash delivered;
     private long deliveredHeight;
 
@@ -29,20 +32,19 @@ final class Finalizer {
         this.tree = tree;
         this.guard = guard;
         this.around = around;
-        target = delivered = tree.root().block();
-        height = deliveredHeight = tree.root().height();
+        delivered = tree.root().block();
+        deliveredHeight = tree.root().height();
+        newest = sought = new Target(delivered, deliveredHeight, null);
     }
 
     /// The highest height that is known to be final, whether or not this node has the block.
     long height() {
-        return height;
+        return newest.height();
     }
 
     void reach(Hash block, long blockHeight, Certificate<?> certificate) {
-        if (blockHeight <= height) return;
-        target = block;
-        ground = certificate;
-        height = blockHeight;
+        if (blockHeight <= height()) return;
+        newest = new Target(block, blockHeight, certificate);
         advance();
     }
 
@@ -55,14 +57,17 @@ final class Finalizer {
         if (tree.root().height() > deliveredHeight) deliverFromRoot();
         // What was decided before a restart comes first, and only its descendants can follow.
         Decision decided = guard.decided();
-        if (decided != null && deliveredHeight < decided.height()) deliver(decided.block(), decided.height(), null);
-        if (deliveredHeight < height && (decided == null || deliveredHeight >= decided.height()))
-            deliver(target, height, ground);
+        if (decided != null) deliver(new Target(decided.block(), decided.height(), null));
+        if (decided != null && deliveredHeight < decided.height()) return;
+        deliver(newest);
+        deliver(sought);
+        if (deliveredHeight >= sought.height()) sought = newest;
     }
 
-    private void deliver(Hash towards, long towardsHeight, @Nullable Certificate<?> certificate) {
+    private void deliver(Target target) {
+        if (deliveredHeight >= target.height()) return;
         Link last = null;
-        Path path = tree.assemble(towards, towardsHeight, true);
+        Path path = tree.assemble(target.block(), target.height(), true);
         if (!path.complete()) around.lacks(path);
         for (Link link : path.links()) {
             if (!link.header.parent().equals(delivered)) continue;
@@ -75,7 +80,8 @@ final class Finalizer {
 
             last = link;
         }
-        if (last != null) guard.decide(last.whole(), certificate, headersAbove(last, towards), around::decisionDurable);
+        if (last != null)
+            guard.decide(last.whole(), target.ground(), headersAbove(last, target.block()), around::decisionDurable);
     }
 
     /// A path is delivered only once all of its headers are here.

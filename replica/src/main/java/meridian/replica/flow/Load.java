@@ -1,5 +1,8 @@
 package meridian.replica.flow;
 
+import java.util.HashSet;
+import java.util.Set;
+import meridian.protocol.committee.Peer;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +13,13 @@ public final class Load {
     /// Half of what a leader may always have in flight. Between near sites that is about 250,000 transfers a second.
     private static final int CONGESTED_BYTES = InFlight.ASSURED_BYTES / 2;
 
-    private static final long NEAR_ROUND_TRIP_NANOS = 20_000_000;
-    private static final int MOST_CONGESTED_BYTES = 6 * CONGESTED_BYTES;
+    private static final int DISTANT_CONGESTED_BYTES = 6 * CONGESTED_BYTES;
+    private static final long NEAR_NANOS = 20_000_000;
+    private static final long DISTANT_NANOS = 30_000_000;
+    private static final int MAX_DOUBLINGS = 10;
 
     private final Timing timing;
+    private final Set<Peer.Node> congestedLeaders = new HashSet<>();
     private long congestedBytes = CONGESTED_BYTES;
     private @Nullable Long firstVotingNanos;
     private long lateNanos;
@@ -21,6 +27,7 @@ public final class Load {
     private long executionNanos;
     private long syncNanos;
     private @Nullable Long congestedNanos;
+    private @Nullable Long halfFullNanos;
 
     public Load(Timing timing) {
         this.timing = timing;
@@ -43,17 +50,24 @@ public final class Load {
     }
 
     /// The same rate keeps more in flight where sites are further apart, and that is no congestion. The bound
-    /// grows faster than the round trip, since a central member's blocks wait for the others' quorums too. It
-    /// stays within half the leader's window, so that voters see congestion before the leader holds back.
-    public void carries(long roundTripNanos, int leadersWindowBytes) {
-        double distance = (double) roundTripNanos / NEAR_ROUND_TRIP_NANOS;
-        long bytes = Math.min((long) (CONGESTED_BYTES * distance * distance), leadersWindowBytes / 2);
-        congestedBytes = Math.clamp(bytes, CONGESTED_BYTES, MOST_CONGESTED_BYTES);
+    /// grows faster than the round trip, since a central member's blocks wait for the others' quorums too.
+    public void carries(long quorumRoundTripNanos) {
+        double distance = Math.clamp((double) (quorumRoundTripNanos - NEAR_NANOS) / (DISTANT_NANOS - NEAR_NANOS), 0, 1);
+        congestedBytes = CONGESTED_BYTES + (long) (distance * (DISTANT_CONGESTED_BYTES - CONGESTED_BYTES));
+    }
+
+    /// What can be in flight at these distances without congestion.
+    public int carriedBytes() {
+        return (int) congestedBytes;
     }
 
     /// This much is ordered and has no certificate yet.
-    public void inFlight(long bytes, long nowNanos) {
-        if (bytes > congestedBytes) congestedNanos = nowNanos;
+    public void inFlight(long bytes, Peer.Node leader, long nowNanos) {
+        if (bytes > CONGESTED_BYTES) halfFullNanos = nowNanos;
+        if (bytes <= congestedBytes) return;
+        if (!isCongested(nowNanos)) congestedLeaders.clear();
+        congestedLeaders.add(leader);
+        congestedNanos = nowNanos;
     }
 
     /// The time that this node loses by its own doing, which is never the leader's fault. Only real work can
@@ -78,10 +92,25 @@ public final class Load {
         return syncNanos;
     }
 
-    /// Whether blocks are slow, and batches wait, for good reason. A leader can bring this about, so it may stretch
-    /// a deadline but never lifts one.
+    /// Whether blocks may be slow for good reason. A leader can bring this about.
     public boolean isCongested(long nowNanos) {
-        return congestedNanos != null && nowNanos - congestedNanos < timing.nanos(Span.DOUBT);
+        return isRecent(congestedNanos, nowNanos);
+    }
+
+    /// Whether the narrowest window could be holding batches back. Nobody but the leader knows its real one.
+    public boolean mayFillAWindow(long nowNanos) {
+        return isRecent(halfFullNanos, nowNanos);
+    }
+
+    /// How much longer a block may take. Congestion that one leader has made buys it little, and real overload
+    /// outlasts every turn.
+    public long allowanceNanos(long nowNanos) {
+        if (!isCongested(nowNanos)) return 0;
+        return timing.nanos(Span.LOAD_ALLOWANCE) << Math.min(congestedLeaders.size() - 1, MAX_DOUBLINGS);
+    }
+
+    private boolean isRecent(@Nullable Long nanos, long nowNanos) {
+        return nanos != null && nowNanos - nanos < timing.nanos(Span.DOUBT);
     }
 
     /// A backlog takes about twice as long to work off as it took to build.

@@ -21,7 +21,7 @@ import meridian.replica.pool.Pooled;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 
-/// What one turn's leader owes, and by when: a final block, and each bank's next batches.
+/// What a view's leaders owe, and by when: a final block, and each bank's next batches.
 public final class Obligations {
     /// The leader's chain as a voter holds it.
     ///
@@ -39,7 +39,7 @@ public final class Obligations {
     private final Timeouts timeouts;
     private final Load load;
     private final Map<Integer, Claim> claims = new HashMap<>();
-    private long leaderRoundTripNanos;
+    private long farthestNanos;
     private long awaitedHeight;
     private long awaitedSinceNanos;
 
@@ -61,8 +61,14 @@ public final class Obligations {
         if (proposedHeight >= awaitedHeight && proposedNanos - awaitedSinceNanos < 0) awaitedSinceNanos = proposedNanos;
     }
 
-    public void measured(long roundTripToLeaderNanos) {
-        leaderRoundTripNanos = roundTripToLeaderNanos;
+    /// The next leader has been handed nothing yet. A block keeps its deadline, or a handover would buy time.
+    public void turnPassed() {
+        claims.clear();
+    }
+
+    /// The leader may be this far away, by round trip.
+    public void measured(long roundTripNanos) {
+        farthestNanos = roundTripNanos;
     }
 
     public Doubt overdue(long nowNanos) {
@@ -70,12 +76,14 @@ public final class Obligations {
     }
 
     /// Times the leader and never a bank: it is blamed only for a batch that is next in its chain and that this
-    /// node has handed over in person. Under congestion it owes each bank only its assured share, and has longer.
-    /// It owes nothing to a bank that is near the end of its share of the log.
+    /// node has handed over in person. With a window that may be full it owes each bank only its assured share,
+    /// and under congestion it has longer. [Patience] covers the rest. It owes nothing to a bank that is near the
+    /// end of its share of the log.
     public Verdict claim(BatchPool pool, LogShares shares, Chain chain, long nowNanos) {
-        boolean congested = load.isCongested(nowNanos);
+        boolean mayBeFull = load.mayFillAWindow(nowNanos);
         long timeoutNanos = timeouts.answerNanos(nowNanos);
         long relayNanos = relayNanos(timeoutNanos);
+        long owedNanos = Math.min(timeoutNanos / 2 + load.allowanceNanos(nowNanos), 2 * timeoutNanos);
         var relay = new ArrayList<Batch>();
         boolean withheld = false;
         BitSet waiting = pool.waitingBanks(chain.heads().byBank().size());
@@ -84,12 +92,12 @@ public final class Obligations {
             ChainHead head = chain.heads().of(bank);
             Pooled next = shares.isOwedAfter(bank, head.sequence()) ? pool.next(bank, head) : null;
             Claim claim = claims.get(bank);
-            if (next == null || (congested && !chain.inFlight().isClearlyAssured(next.batch()))) {
+            if (next == null || (mayBeFull && !chain.inFlight().isClearlyAssured(next.batch()))) {
                 claims.remove(bank);
             } else if (claim == null || !claim.batches().contains(next.batch().hash())) {
                 claims.put(bank, claimOn(pool, bank, head, nowNanos));
             } else if (claim.relayed()) {
-                withheld |= chain.asOfNanos() - claim.sinceNanos() > (congested ? 2 * timeoutNanos : timeoutNanos / 2);
+                withheld |= chain.asOfNanos() - claim.sinceNanos() > owedNanos;
             } else if (chain.asOfNanos() - claim.sinceNanos() > relayNanos) {
                 pool.backlog(bank, head, BatchPool.RELAY_BATCHES, BatchPool.RELAY_BYTES)
                         .forEach(pooled -> relay.add(pooled.batch()));
@@ -99,9 +107,9 @@ public final class Obligations {
         return new Verdict(relay, withheld);
     }
 
-    /// A distant leader's block names a batch up to a round trip after it came here. The leader can feign distance.
+    /// A distant leader's block names a batch up to a round trip after it came here.
     private long relayNanos(long timeoutNanos) {
-        long detourNanos = leaderRoundTripNanos + 2 * timing.nanos(Span.BLOCK_INTERVAL) + timing.nanos(Span.JITTER);
+        long detourNanos = farthestNanos + 2 * timing.nanos(Span.BLOCK_INTERVAL) + timing.nanos(Span.JITTER);
         return Math.clamp(detourNanos, timeoutNanos / 3, 2 * timeoutNanos / 3);
     }
 

@@ -124,6 +124,16 @@ public final class PeerHealth {
         return contact(peer).roundTripNanos;
     }
 
+    /// A member can feign distance, so it is believed only as far as some other is away too.
+    public long credibleRoundTripNanos(Peer.Node peer) {
+        long othersNanos = contacts.entrySet().stream()
+                .filter(other -> !other.getKey().equals(peer))
+                .mapToLong(other -> other.getValue().roundTripNanos)
+                .max()
+                .orElse(0);
+        return Math.min(roundTripNanos(peer), othersNanos);
+    }
+
     /// Whether its connection has closed, or its heartbeat is overdue by more than the timeout.
     public boolean isGone(Peer.Node peer, long timeoutNanos, long nowNanos) {
         Contact contact = contact(peer);
@@ -145,7 +155,7 @@ public final class PeerHealth {
     /// Each leader has its own quickest quorum, of the members that hear it and whose clocks let them vote for the time
     /// that it stamps. This is the slowest of those.
     private long slowestOfQuorum(int quorum, ToLongFunction<Contact> nanos, long nowNanos) {
-        List<Contact> able = ableToMake(quorum, nowNanos).toList();
+        List<Contact> able = presentToMake(quorum, nowNanos);
         long leastOffsetMillis = latestStamp(quorum, able) - Limits.CLOCK_LEAD_MILLIS;
         List<Contact> timely = able.stream()
                 .filter(contact -> contact.clockOffsetMillis >= leastOffsetMillis)
@@ -223,6 +233,16 @@ public final class PeerHealth {
                 contact.roundTripNanos,
                 height,
                 contact.clockOffsetMillis);
+    }
+
+    /// A site that has just gone dark would make the quorum seem nearer than it is, just when the backlog must
+    /// drain.
+    private List<Contact> presentToMake(int members, long nowNanos) {
+        List<Contact> able = ableToMake(members, nowNanos).toList();
+        List<Contact> present = able.stream()
+                .filter(contact -> nowNanos - contact.heardNanos < 2 * timing.nanos(Span.HEARTBEAT_INTERVAL))
+                .toList();
+        return present.size() + 1 >= members ? present : able;
     }
 
     /// Those that vote, if they are so many together with this node. A member that is only heard is in no quorum.

@@ -73,7 +73,19 @@ public final class Timeouts {
     /// After this long, a block should have been final.
     public long blockNanos(long nowNanos) {
         long nanos = measuredNanos();
-        return allowing(load.isCongested(nowNanos) ? Math.max(nanos, timing.nanos(Span.MAX_TIMEOUT)) : nanos, nowNanos);
+        long loadedNanos = Math.min(nanos + load.allowanceNanos(nowNanos), timing.nanos(Span.MAX_TIMEOUT));
+        return allowing(Math.max(nanos, loadedNanos), nowNanos);
+    }
+
+    /// After this long, a batch should have been executed. Congestion adds nothing.
+    public long patienceNanos(long nowNanos) {
+        return allowing(Math.max(timing.nanos(Span.PATIENCE), measuredNanos() + roundTripNanos), nowNanos);
+    }
+
+    /// After this long, a leader that a quorum has urged should have heard them, and its last block should be
+    /// final.
+    public long handoverNanos(long nowNanos) {
+        return timing.nanos(Span.BASE_TIMEOUT) + blockNanos(nowNanos);
     }
 
     /// A vote and a lock take a sync each, and each may wait for one that is under way. So may the claim to lead a

@@ -10,9 +10,11 @@ import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.roster.SeatOrder;
 import org.jspecify.annotations.Nullable;
 
 /// The state while one act is being judged. A refusal is thrown, and the draft is dropped with whatever it holds.
@@ -91,6 +93,7 @@ final class Draft {
         require(committee.firstHeight() <= now.height(), "this block has already ended the epoch");
         List<Member> members = joining.stream().map(roster::memberFor).toList();
         seat(joining, committee.next(leaving, members, proposer, now.height() + 1));
+        if (NewForms.holdUnder(rules.at(now.height()))) roster = new SeatOrder(roster).acrossSites();
     }
 
     /// Only the keys of `changed` become answerable, so the case of a convicted member that still sits stays

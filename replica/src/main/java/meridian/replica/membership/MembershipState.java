@@ -22,6 +22,7 @@ import meridian.protocol.genesis.NewForms;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.roster.SeatOrder;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -135,8 +136,8 @@ public final class MembershipState implements Writable {
     private MembershipState withEpochEndedBy(BlockHeader block) {
         Committee committee = roster.committee();
         if (committee.epoch() > block.epoch()) return this;
-        Committee next = committee.renewed(proposerOf(block), block.height() + 1);
-        return new MembershipState(domain, roster.with(List.of(), next), records, agents);
+        Roster next = roster.with(List.of(), committee.renewed(proposerOf(block), block.height() + 1));
+        return new MembershipState(domain, hasNewForms() ? new SeatOrder(next).acrossSites() : next, records, agents);
     }
 
     private int proposerOf(BlockHeader block) {

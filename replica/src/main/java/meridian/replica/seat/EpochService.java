@@ -108,9 +108,10 @@ final class EpochService {
         pace = new Pace(node.timing());
         stride = new LockStride<>(node.timing(), seat.committee().size(), seat.now());
         heartbeats = new Heartbeats(seat, node, consensus, tree, guard, pace);
-        watch = new LeaderWatch(seat, node, consensus, tree, heartbeats);
-        proposer = new Proposer(seat, node, consensus, tree, pace, heartbeats::nextProposer);
-        fetcher = new Fetcher(seat, node, consensus, tree);
+        watch = new LeaderWatch(
+                seat, node, consensus, tree, heartbeats, standing.membership().hasNewForms());
+        proposer = new Proposer(seat, node, consensus, tree, pace, watch);
+        fetcher = new Fetcher(seat, node, consensus, tree, heartbeats::isGone);
         certifier = new Certifier(
                 seat, guard, standing.height(), node.timing().nanos(Span.RESEND_INTERVAL), this::gathered);
         advancing = new Coalesced(seat, this::advanceNow);
@@ -242,7 +243,7 @@ final class EpochService {
         node.arrivals().collect();
         consensus.advance();
         Link newest = consensus.newest();
-        if (newest != null) node.load().inFlight(tree.uncertifiedBytes(newest.hash()), seat.now());
+        if (newest != null) node.load().inFlight(tree.uncertifiedBytes(newest.hash()), watch.answerable(), seat.now());
         watch.advance();
         proposer.wake();
     }
@@ -267,7 +268,7 @@ final class EpochService {
         tickedNanos = seat.now();
         Committee committee = seat.committee();
         node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
-        node.load().carries(node.timeouts().roundTripNanos(), heartbeats.leadersWindowBytes());
+        node.load().carries(node.timeouts().roundTripNanos());
         node.load().synced(guard.syncs().usualNanos());
         node.timeouts()
                 .othersSync(

@@ -3,6 +3,7 @@ package meridian.replica.seat;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
@@ -34,12 +35,12 @@ final class Fetcher {
     private List<Long> told = List.of();
     private int toldSeat;
 
-    Fetcher(Seat seat, NodeState node, Consensus consensus, BlockTree tree) {
+    Fetcher(Seat seat, NodeState node, Consensus consensus, BlockTree tree, IntPredicate isGone) {
         this.seat = seat;
         this.node = node;
         this.consensus = consensus;
         this.tree = tree;
-        wants = new Wants(node.timing(), seat.committee().size(), seat.index());
+        wants = new Wants(node.timing(), seat.committee().size(), seat.index(), isGone);
         var burst = Duration.ofNanos(node.timing().nanos(Span.IDLE_INTERVAL));
         allowances = Stream.generate(() -> new TokenBucket(LENT_BYTES_PER_SECOND, burst, seat.now()))
                 .limit(seat.committee().size())

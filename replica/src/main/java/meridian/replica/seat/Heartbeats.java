@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ClockReading;
-import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -16,6 +15,7 @@ import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
 import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Turns;
+import meridian.replica.liveness.Understudies;
 import meridian.replica.signing.SigningGuard;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /// This node's heartbeats, and what it makes of the others': who is there, and who should get no turn.
 final class Heartbeats {
-    /// With a nearer quorum, a failed view is too short to be worth having fewer leaders.
-    private static final long DISTANT_NANOS = 25_000_000;
-
     private final Seat seat;
     private final NodeState node;
     private final Consensus consensus;
@@ -69,7 +66,8 @@ final class Heartbeats {
     private void send() {
         long nowNanos = seat.now();
         if (tree.isAside()) asideNanos = nowNanos;
-        long skips = 0;
+        long skips =
+                Understudies.of(seat.committee(), tree.root().roster(), consensus.view(), seat.index(), this::isGone);
         long unheard = 0;
         for (int member = 0; member < seat.committee().size(); member++) {
             if (shouldBeSkipped(member, nowNanos)) skips |= 1L << member;
@@ -111,7 +109,6 @@ final class Heartbeats {
             return !canLead()
                     || node.leaving().hasBegun()
                     || isJustBack
-                    || sharesASiteWithTheNextOpener()
                     || trails
                     || !hearsAQuorum()
                     || guard.syncs().runningNanos(nowNanos) > Timing.HUNG_SYNC_NANOS
@@ -126,29 +123,6 @@ final class Heartbeats {
                         > node.timeouts().promptNanos(nowNanos)
                 || node.health().isDemoted(seat.peer(member), nowNanos)
                 || node.cheats().contains(seat.committee().member(member).votingKey());
-    }
-
-    /// If such a member led, the loss of that site would fail a second view. A site is told by its round trips, and one
-    /// with more than f members takes the quorum with it anyway.
-    private boolean sharesASiteWithTheNextOpener() {
-        Committee committee = seat.committee();
-        return node.timeouts().roundTripNanos() > DISTANT_NANOS
-                && isNeighbour(committee.leaderSeat(consensus.view() + 1))
-                && IntStream.range(0, committee.size())
-                                .filter(this::isNeighbour)
-                                .count()
-                        < committee.faults();
-    }
-
-    private boolean isNeighbour(int member) {
-        if (member == seat.index()) return false;
-        long roundTripNanos = node.health().roundTripNanos(seat.peer(member));
-        return roundTripNanos > 0
-                && roundTripNanos
-                        < Math.min(
-                                node.timeouts().roundTripNanos() / 4,
-                                node.timing().nanos(Span.JITTER))
-                && !isGone(member);
     }
 
     /// One that hears too few is behind without knowing it, and its heartbeats may still reach the others.
@@ -178,11 +152,11 @@ final class Heartbeats {
     }
 
     /// Who proposes after the block that this node is about to. It gives way early if a quorum would rather have
-    /// another, and at once if it is leaving.
-    int nextProposer() {
+    /// another, and at once if it is leaving or urged.
+    int nextProposer(boolean isUrged) {
         int self = seat.index();
         long nowNanos = seat.now();
-        boolean usedUp = node.turns().isUsedUp(seat.peer(self));
+        boolean usedUp = isUrged || node.turns().isUsedUp(seat.peer(self));
         if (node.leaving().hasBegun()) {
             int heir = turns.successor(self, consensus.view(), this::couldLead, nowNanos);
             if (couldLead(heir)) return heir;
@@ -245,16 +219,11 @@ final class Heartbeats {
         return turns.accepts(leader, successor, consensus.view(), seat.now());
     }
 
-    /// Zero if it is not known.
-    int leadersWindowBytes() {
-        if (consensus.leader() == seat.index()) return pace.windowBytes();
-        Heartbeat last = node.health().heartbeat(seat.peer(consensus.leader()), seat.now());
-        return last == null ? 0 : last.windowBytes();
-    }
-
+    /// The last leader may lie, so its word cannot narrow the window below what the distances need.
     void inheritWindow(int lastLeader) {
         Heartbeat last = node.health().heartbeat(seat.peer(lastLeader), seat.now());
-        if (last != null && last.windowBytes() > 0) pace.inherit(last.windowBytes());
+        if (last != null && last.windowBytes() > 0)
+            pace.inherit(Math.max(last.windowBytes(), node.load().carriedBytes()));
     }
 
     /// Not if its key's chain has fallen below what is executed, since it cannot back a block that hands it the

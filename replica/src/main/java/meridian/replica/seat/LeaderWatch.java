@@ -9,10 +9,12 @@ import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.ConsensusMessage.Urge;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.vote.Vote;
@@ -25,6 +27,7 @@ import meridian.replica.flow.LockStride;
 import meridian.replica.liveness.Doubts;
 import meridian.replica.liveness.Obligations;
 import meridian.replica.liveness.SlowLeader;
+import meridian.replica.liveness.Urges;
 import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
 import meridian.replica.timing.Span;
@@ -38,7 +41,7 @@ final class LeaderWatch {
     /// What is judged anew with each leader.
     ///
     /// @param baseHeight that of the block that handed the turn over
-    private record Turn(int leader, long baseHeight, long sinceNanos, Obligations obligations, SlowLeader slow) {}
+    private record Turn(int leader, long baseHeight, long sinceNanos, SlowLeader slow) {}
 
     /// What a member's block did wrong. That shows only once the turn may have passed on.
     private record Fault(Doubt doubt, int proposer, long foundNanos) {}
@@ -48,9 +51,12 @@ final class LeaderWatch {
     private final Consensus consensus;
     private final BlockTree tree;
     private final Heartbeats heartbeats;
+    private final boolean mayUrge;
     private final Map<Integer, Long> votedHeights = new HashMap<>();
     private Turn turn;
+    private Obligations obligations;
     private Doubts doubts;
+    private Urges urges;
     private long view;
     private long viewNanos;
     private boolean awaitsSilence;
@@ -71,14 +77,19 @@ final class LeaderWatch {
     /// Whom this node's own doubt is against, if anyone can be blamed for it.
     private int blamed = Committee.NO_SEAT;
 
-    LeaderWatch(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Heartbeats heartbeats) {
+    /// @param mayUrge whether every member is of a release that knows an [Urge]
+    LeaderWatch(
+            Seat seat, NodeState node, Consensus consensus, BlockTree tree, Heartbeats heartbeats, boolean mayUrge) {
         this.seat = seat;
         this.node = node;
         this.consensus = consensus;
         this.tree = tree;
         this.heartbeats = heartbeats;
+        this.mayUrge = mayUrge;
+        urges = new Urges(node.timing(), seat.committee());
         countedNanos = seat.now();
-        turn = newTurn(0);
+        turn = newTurn();
+        obligations = newObligations(0);
         doubts = newDoubts();
     }
 
@@ -95,7 +106,8 @@ final class LeaderWatch {
         votedHeights.clear();
         doubts = newDoubts();
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
-        turn = newTurn(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
+        obligations = newObligations(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
+        turn = newTurn();
         if (node.timeouts().failedViews() > seat.committee().faults())
             node.turns().forgive();
         startClock();
@@ -121,7 +133,12 @@ final class LeaderWatch {
         return new Doubts(node.timing(), seat.committee().faults(), seat.index(), node.timeouts()::roundTripNanos);
     }
 
-    private Turn newTurn(long quietNanos) {
+    private Obligations newObligations(long quietNanos) {
+        return new Obligations(
+                node.timing(), node.timeouts(), node.load(), consensus.finalHeight(), quietNanos, seat.now());
+    }
+
+    private Turn newTurn() {
         long nowNanos = seat.now();
         node.silence().reset();
         BlockHeader base = consensus.backed();
@@ -129,8 +146,6 @@ final class LeaderWatch {
                 consensus.leader(),
                 base == null ? 0 : base.height(),
                 nowNanos,
-                new Obligations(
-                        node.timing(), node.timeouts(), node.load(), consensus.finalHeight(), quietNanos, nowNanos),
                 new SlowLeader(node.timing(), node.timeouts(), seat.committee().faults(), nowNanos));
     }
 
@@ -140,13 +155,23 @@ final class LeaderWatch {
         checkHandovers();
         if (consensus.leader() != turn.leader()) {
             if (consensus.leader() == seat.index()) heartbeats.inheritWindow(turn.leader());
-            turn = newTurn(node.timing().nanos(Span.IDLE_INTERVAL));
+            if (urges.include(seat.index())) judgeLastBlock();
+            obligations.turnPassed();
+            turn = newTurn();
         }
         if (timed != turn.leader() && consensus.finalHeight() >= turn.baseHeight()) startClock();
     }
 
+    /// A censor that hands over when it is urged would otherwise never be found out.
+    private void judgeLastBlock() {
+        Link newest = consensus.newest();
+        if (newest != null && !isLeader() && claimBatches(newest))
+            fault = new Fault(Doubt.WITHHOLDING, turn.leader(), seat.now());
+    }
+
     private void startClock() {
         timed = turn.leader();
+        urges = new Urges(node.timing(), seat.committee());
         wasReady = votedHeights.getOrDefault(timed, -1L) >= turn.baseHeight();
         node.turns().began(seat.peer(timed));
     }
@@ -223,6 +248,7 @@ final class LeaderWatch {
     void heard(int member, ConsensusMessage message, long arrivedNanos) {
         node.silence().heard(member, arrivedNanos);
         if (message instanceof Heartbeat heartbeat) note(member, heartbeat, arrivedNanos);
+        if (message instanceof Urge urge && urge.equals(urge())) urges.heard(member, seat.now());
         if (message instanceof Voted(var vote) && vote.statement().view() == view)
             votedHeights.merge(member, vote.statement().height(), Math::max);
         boolean ownSilenceEnds = member == turn.leader() && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
@@ -237,7 +263,35 @@ final class LeaderWatch {
     void tick() {
         Link newest = consensus.newest();
         if (newest != null && !isLeader() && !tree.isFarBehind() && claimBatches(newest)) raise(Doubt.WITHHOLDING);
+        if (mayUrge && !tree.isFarBehind()) urgeIfLate(seat.now());
         judge();
+    }
+
+    private void urgeIfLate(long nowNanos) {
+        boolean isLate = timed == turn.leader()
+                && node.patience()
+                        .runsOut(
+                                seat.peer(timed),
+                                turn.sinceNanos(),
+                                tree.root().heads(),
+                                seat.committee().faults(),
+                                nowNanos);
+        if (!(isLate || urges.include(seat.index())) || !urges.isDueFrom(seat.index(), nowNanos)) return;
+        urges.heard(seat.index(), nowNanos);
+        seat.broadcast(urge());
+    }
+
+    private Urge urge() {
+        return new Urge(seat.epoch(), view, timed);
+    }
+
+    /// Whether this node must hand over at once.
+    boolean isUrged() {
+        return timed == seat.index() && urges.mustBeObeyed(seat.now());
+    }
+
+    int nextProposer() {
+        return heartbeats.nextProposer(isUrged());
     }
 
     /// Under congestion, and while a block is not whole here, the leader answers only for the blocks that are.
@@ -251,9 +305,9 @@ final class LeaderWatch {
                 : whole == null || whole.signature() == null ? turn.sinceNanos() : whole.proposedNanos();
         Heads heads = path.heads();
         var inFlight = new InFlight(heads.byBank().size(), tree.uncertified(newest.hash()));
-        turn.obligations().measured(node.health().roundTripNanos(seat.peer(turn.leader())));
-        var verdict = turn.obligations()
-                .claim(node.batches(), node.shares(), new Obligations.Chain(heads, inFlight, asOfNanos), nowNanos);
+        obligations.measured(node.health().credibleRoundTripNanos(seat.peer(turn.leader())));
+        var verdict = obligations.claim(
+                node.batches(), node.shares(), new Obligations.Chain(heads, inFlight, asOfNanos), nowNanos);
         verdict.relay().forEach(batch -> seat.send(turn.leader(), new RelayedBatch(batch)));
         return verdict.withheld();
     }
@@ -286,12 +340,11 @@ final class LeaderWatch {
     void judge() {
         advance();
         Link newest = consensus.newest();
-        turn.obligations()
-                .progressed(
-                        consensus.finalHeight(),
-                        newest == null ? 0 : newest.height(),
-                        newest == null ? 0 : newest.proposedNanos(),
-                        seat.now());
+        obligations.progressed(
+                consensus.finalHeight(),
+                newest == null ? 0 : newest.height(),
+                newest == null ? 0 : newest.proposedNanos(),
+                seat.now());
         raise(findDoubt(seat.now()));
         awaitSilence();
     }
@@ -319,17 +372,18 @@ final class LeaderWatch {
         if (hasExpired(nowNanos - viewNanos)) return Doubt.EXPIRED;
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
-        if (isLeader()) return heartbeats.canLead() ? turn.obligations().overdue(nowNanos) : Doubt.RESIGNED;
+        if (isLeader()) return heartbeats.canLead() ? obligations.overdue(nowNanos) : Doubt.RESIGNED;
         if (tree.isAside()) return Doubt.NONE;
         if (node.cheats().contains(seat.committee().member(leader).votingKey())) return Doubt.CHEATING;
         if (heartbeats.isGone(leader) || silenceDeadline().stream().anyMatch(deadline -> nowNanos - deadline >= 0))
             return Doubt.SILENT;
         if (doubts.of(leader, nowNanos) == Doubt.RESIGNED
                 || consensus.nullifiers().contains(leader)) return Doubt.RESIGNED;
-        Doubt stalled = turn.obligations().overdue(nowNanos);
+        Doubt stalled = obligations.overdue(nowNanos);
         // A node that is far behind may not know whose turn it is.
         if (stalled != Doubt.NONE || tree.isFarBehind()) return stalled;
         return node.turns().isOverdrawn(seat.peer(timed), node.timeouts().blockNanos(nowNanos))
+                        || urges.areIgnoredFor(node.timeouts().handoverNanos(nowNanos), nowNanos)
                 ? Doubt.OUT_OF_TURN
                 : Doubt.NONE;
     }
@@ -344,6 +398,11 @@ final class LeaderWatch {
 
     private @Nullable Fault standingFault(long nowNanos) {
         return fault != null && nowNanos - fault.foundNanos() < node.timing().nanos(Span.TURN) ? fault : null;
+    }
+
+    /// The member whose clock runs.
+    Peer.Node answerable() {
+        return seat.peer(timed);
     }
 
     /// Whether this node leads, or the block that ended its turn is not final yet.

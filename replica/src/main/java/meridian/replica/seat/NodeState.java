@@ -9,6 +9,7 @@ import meridian.protocol.message.Doubt;
 import meridian.replica.flow.Load;
 import meridian.replica.flow.LogShares;
 import meridian.replica.liveness.Leaving;
+import meridian.replica.liveness.Patience;
 import meridian.replica.liveness.PeerHealth;
 import meridian.replica.liveness.Silence;
 import meridian.replica.liveness.Timeouts;
@@ -31,6 +32,7 @@ record NodeState(
         ActPool acts,
         Load load,
         Timeouts timeouts,
+        Patience patience,
         Silence silence,
         PeerHealth health,
         TurnAccounts turns,
@@ -41,14 +43,18 @@ record NodeState(
 
     static NodeState of(Timing timing, Arrivals arrivals) {
         var load = new Load(timing);
+        var timeouts = new Timeouts(timing, load);
+        var batches = new BatchPool();
+        var shares = new LogShares();
         return new NodeState(
                 timing,
                 arrivals,
-                new BatchPool(),
-                new LogShares(),
+                batches,
+                shares,
                 new ActPool(),
                 load,
-                new Timeouts(timing, load),
+                timeouts,
+                new Patience(timing, timeouts, batches, shares),
                 new Silence(timing),
                 new PeerHealth(timing),
                 new TurnAccounts(timing),

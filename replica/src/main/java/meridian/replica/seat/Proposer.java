@@ -1,7 +1,6 @@
 package meridian.replica.seat;
 
 import java.util.List;
-import java.util.function.IntSupplier;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
@@ -37,7 +36,7 @@ final class Proposer {
     private final Consensus consensus;
     private final BlockTree tree;
     private final Pace pace;
-    private final IntSupplier nextProposer;
+    private final LeaderWatch watch;
     private final Holdings holdings;
     private final AvailabilityGate gate;
     private final FairSelector selector;
@@ -54,14 +53,14 @@ final class Proposer {
     private long busyNanos;
     private boolean beating;
 
-    Proposer(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Pace pace, IntSupplier nextProposer) {
+    Proposer(Seat seat, NodeState node, Consensus consensus, BlockTree tree, Pace pace, LeaderWatch watch) {
         this.seat = seat;
         this.node = node;
         this.timing = node.timing();
         this.consensus = consensus;
         this.tree = tree;
         this.pace = pace;
-        this.nextProposer = nextProposer;
+        this.watch = watch;
         holdings = new Holdings(seat.committee(), seat.index());
         gate = new AvailabilityGate(timing, seat.committee().faults(), holdings);
         selector = new FairSelector(node.batches(), node.shares());
@@ -120,7 +119,7 @@ final class Proposer {
         boolean hasRoom = tree.hasRoomAbove(path.block()) && path.height() < path.lastHeightWithRoom();
         List<Batch> batches = hasRoom ? select(heads, inFlight, nowNanos) : List.of();
         List<Bytes> acts = hasRoom ? affordableActs(path) : List.of();
-        boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL);
+        boolean due = nowNanos - proposedNanos >= timing.nanos(Span.IDLE_INTERVAL) || watch.isUrged();
         if (batches.isEmpty() && acts.isEmpty() && !due) {
             isIdle = budgetBytes > 0;
             if (isIdle) node.arrivals().awaitNext();
@@ -132,7 +131,7 @@ final class Proposer {
             proposeAfter(waitNanos);
             return;
         }
-        int next = nextProposer.getAsInt();
+        int next = watch.nextProposer();
         Block block =
                 consensus.propose(Math.max(path.timeMillis(), timeToStampMillis()), batches, acts, next, nowNanos);
         pace.proposed(block.height(), batches.size(), block.sizeBytes(), budgetBytes, nowNanos);

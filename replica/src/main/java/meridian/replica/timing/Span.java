@@ -26,6 +26,10 @@ public enum Span {
     SILENCE(30),
     /// What a leader is allowed on top of the measured round trips and syncs.
     BASE_TIMEOUT(60),
+    /// What congestion adds to the wait for a block. It doubles with each further leader under whom that lasts.
+    LOAD_ALLOWANCE(100),
+    /// The least that a batch waits in one turn before members urge the leader to hand over.
+    PATIENCE(250),
     /// The most to which failed views or congestion stretch a timeout.
     MAX_TIMEOUT(2000),
     /// What is added to every timeout when a node has just begun to vote. A JVM runs the ordering code many times

@@ -18,7 +18,7 @@ class WantsTest {
             IntStream.range(0, 100).mapToObj(batch -> new Hash(0, batch, 0, 0)).toList();
     private static final List<Hash> ONE = MANY.subList(0, 1);
 
-    private final Wants wants = new Wants(Timing.DEFAULT, 4, 2);
+    private final Wants wants = new Wants(Timing.DEFAULT, 4, 2, _ -> false);
     private final BlockHeader header = new BlockHeader(1, 1, 7, Hash.ZERO, 0, List.of(), List.of());
 
     @Test
@@ -30,6 +30,18 @@ class WantsTest {
                 asked.add(request.seat() + " at " + millis);
         }
         assertEquals(List.of("1 at 10", "3 at 60", "0 at 110", "1 at 160", "3 at 260", "0 at 360"), asked);
+    }
+
+    @Test
+    void aMemberThatIsGoneIsNotAsked() {
+        var besideADarkSite = new Wants(Timing.DEFAULT, 4, 2, seat -> seat == 1);
+        besideADarkSite.batches(header.hash(), 0);
+        assertEquals(
+                3,
+                besideADarkSite
+                        .takeDue(_ -> ONE, 1, 20 * MILLI, 0, 10 * MILLI)
+                        .getFirst()
+                        .seat());
     }
 
     @Test

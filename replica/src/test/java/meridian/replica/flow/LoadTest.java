@@ -6,11 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import meridian.protocol.committee.Peer;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import org.junit.jupiter.api.Test;
 
 class LoadTest {
+    private static final Peer.Node LEADER = new Peer.Node("a");
+
     private final Load load = new Load(Timing.DEFAULT.with(Span.COLD_ALLOWANCE, Duration.ZERO));
 
     @Test
@@ -36,22 +39,23 @@ class LoadTest {
     }
 
     @Test
-    void distantSitesCarryMoreButOnlyWithinHalfTheLeadersWindow() {
-        load.carries(50 * MILLI, 8 << 20);
-        load.inFlight(2 << 20, 0);
+    void distantSitesCarryMoreThoughThatMayFillAWindow() {
+        load.carries(50 * MILLI);
+        load.inFlight(2 << 20, LEADER, 0);
         assertFalse(load.isCongested(0));
+        assertTrue(load.mayFillAWindow(0));
 
-        load.carries(50 * MILLI, 3 << 20);
-        load.inFlight(2 << 20, 0);
+        load.carries(20 * MILLI);
+        load.inFlight(2 << 20, LEADER, 0);
         assertTrue(load.isCongested(0));
     }
 
     @Test
     void congestionBeginsBelowTheNarrowestWindowAndOutlastsADip() {
-        load.inFlight(InFlight.ASSURED_BYTES / 4, 0);
+        load.inFlight(InFlight.ASSURED_BYTES / 4, LEADER, 0);
         assertFalse(load.isCongested(0));
-        load.inFlight(InFlight.ASSURED_BYTES - 1, 0);
-        load.inFlight(0, 100 * MILLI);
+        load.inFlight(InFlight.ASSURED_BYTES - 1, LEADER, 0);
+        load.inFlight(0, LEADER, 100 * MILLI);
         assertTrue(load.isCongested(200 * MILLI));
         assertFalse(load.isCongested(400 * MILLI));
     }

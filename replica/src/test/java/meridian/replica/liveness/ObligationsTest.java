@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.message.Doubt;
 import meridian.replica.flow.InFlight;
 import meridian.replica.flow.Load;
@@ -62,7 +63,7 @@ class ObligationsTest {
 
     @Test
     void underCongestionItOwesLaterAndOnlyAnAssuredShare() {
-        load.inFlight(1 << 20, 0);
+        load.inFlight(1 << 20, new Peer.Node("a"), 0);
         Batches.pool(pool, Batches.chain(1, 1, 4000), 0);
         handOver();
         assertFalse(claim(0, 140).withheld());

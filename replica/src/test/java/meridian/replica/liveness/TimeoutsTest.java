@@ -4,6 +4,7 @@ import static meridian.replica.pool.Batches.MILLI;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
+import meridian.protocol.committee.Peer;
 import meridian.replica.flow.Load;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
@@ -41,10 +42,22 @@ class TimeoutsTest {
     }
 
     @Test
-    void congestionStretchesOnlyTheWaitForBlocks() {
-        load.inFlight(1 << 20, 0);
+    void congestionStretchesOnlyTheWaitForBlocksAndMoreForEachLeaderThatItOutlasts() {
+        congestUnder("a", "a");
+        assertEquals(208 * MILLI, timeouts.blockNanos(0));
+        congestUnder("b", "a");
+        assertEquals(308 * MILLI, timeouts.blockNanos(0));
+        congestUnder("c", "d", "e", "f");
         assertEquals(2000 * MILLI, timeouts.blockNanos(0));
         assertEquals(108 * MILLI, timeouts.answerNanos(0));
+        assertEquals(250 * MILLI, timeouts.patienceNanos(0));
+
+        load.inFlight(1 << 20, new Peer.Node("a"), 400 * MILLI);
+        assertEquals(208 * MILLI, timeouts.blockNanos(400 * MILLI));
+    }
+
+    private void congestUnder(String... leaders) {
+        for (String leader : leaders) load.inFlight(1 << 20, new Peer.Node(leader), 0);
     }
 
     private void change(int views) {

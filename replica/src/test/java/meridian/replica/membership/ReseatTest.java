@@ -140,6 +140,23 @@ class ReseatTest {
     }
 
     @Test
+    void aSwapLeavesNoNeighboursInOneSite() {
+        String sites = "abacdcb" + "dd";
+        ledger = new Consortium(
+                1,
+                9,
+                i -> List.of(Consortium.plan(
+                        "node-" + i, i <= 7 ? Role.CORE : Role.STANDBY, Location.parse(sites.substring(i - 1, i)))));
+
+        ledger.enact(reseat(
+                List.of("node-2", "node-7"),
+                nodes(8, 9),
+                List.of("node-1", "node-3", "node-4", "node-5", "node-6", "node-8", "node-9")));
+
+        assertEquals("acdcdad", SeatOrderTest.sitesBySeat(ledger.state.roster()));
+    }
+
+    @Test
     void beforeTheSwitchSeatsChangeOneAtATime() {
         ledger.underVersion(2);
         Act.Reseat both = reseat(nodes(1, 2), nodes(8, 9), nodes(3, 9));

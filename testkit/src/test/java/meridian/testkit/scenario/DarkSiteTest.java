@@ -1,143 +1,208 @@
 package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.UUID;
-import meridian.protocol.chain.Batch;
-import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Urge;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
-import meridian.protocol.operation.AccountId;
-import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Reference;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Censor;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.adversary.Withholder;
 import meridian.testkit.simulation.Consortium;
-import meridian.testkit.simulation.RogueGateway;
-import meridian.testkit.simulation.SimBank;
-import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Traffic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// Thirteen members in five sites that are 12 to 65 ms apart order the bytes of 200,000 transfers a second, and all the
-/// members of one site go dark. Neighbouring seats share a site, which is the worst order.
+/// A [NationalLoad] orders the bytes of 200,000 transfers a second, and all the members of one site go dark. The
+/// genesis lists a site's members side by side, which is the worst order.
 class DarkSiteTest {
-    private static final int[][] ROUND_TRIP_MILLIS = {
-        {0, 12, 25, 55, 65}, {12, 0, 30, 50, 64}, {25, 30, 0, 30, 40}, {55, 50, 30, 0, 25}, {65, 64, 40, 25, 0}
-    };
-    private static final int SITES = ROUND_TRIP_MILLIS.length;
-    private static final long BYTES_PER_SECOND = 8_000_000;
-
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(13).banks(SITES + 1).found();
-    private final Map<String, Integer> sites = new HashMap<>();
+    private static final String SIDE_BY_SIDE = "aaabbbcccddee";
+    private static final Set<String> VICTIMS = Set.of("core-11", "core-12");
+    private static final int CONGESTING_BYTES = 3 << 20;
 
     @ParameterizedTest(name = "{0}, site {1}")
-    @CsvSource({"aaabbbcccddee, a, 0", "aaabbbcccddee, b, 1", "eecccaaabbbdd, c, 1"})
-    void itCostsOneViewChangeIfItLeadsAndOtherwiseNone(String siteBySeat, char dark, int viewChanges) {
-        start(siteBySeat);
-        RogueGateway giant = consortium.turnRogue(consortium.bank(SITES));
-        consortium.runFor(ofMillis(600));
-        var small = consortium.banks().subList(0, SITES);
-        var traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(small, 100);
-        keepSending(giant, consortium.chain().headOf(giant.bank()));
-        consortium.runFor(ofMillis(300));
+    @CsvSource({"aaabbbcccddee, a, 1", "aaabbbcccddee, b, 0", "eecccaaabbbdd, a, 1"})
+    void itCostsOneViewChangeIfItLeadsAndOtherwiseNone(String siteByMember, char dark, int viewChanges) {
+        var national = new NationalLoad(siteByMember);
+        Consortium consortium = national.consortium;
+        Traffic traffic = load(national, 100);
         long view = consortium.view();
 
-        consortium
-                .network()
-                .isolate(consortium.members().stream()
-                        .filter(member -> siteOf(member.name()) == dark - 'a')
-                        .toList());
+        national.darken(dark - 'a');
         Duration until = consortium.now().plusMillis(400);
         consortium.runFor(ofMillis(700));
 
-        assertTrue(consortium.chain().headOf(giant.bank()).sequence() > 100, "the load was not ordered");
+        assertTrue(national.giant.ordered() > 100, "the load was not ordered");
         assertEquals(viewChanges, consortium.view() - view);
-        for (SimBank bank : small) {
-            Duration longest = traffic.waitAt(1, bank, Duration.ZERO, until);
-            assertTrue(longest.toMillis() < 300, () -> "a transfer waited " + longest);
-        }
+        Duration longest = longestWait(national, traffic, until);
+        assertTrue(longest.toMillis() < 300, () -> "a transfer waited " + longest);
     }
 
-    /// An opener leads for a moment even if the next opener is in its site.
-    @Test
-    @KnownBug("view changes ==> expected: <1> but was: <2>")
-    void itCostsOneViewChangeAtTheStartOfAViewToo() {
-        assertOneViewChangeInAViewAged(ofMillis(200));
-    }
-
-    @Test
-    void andOnceTheOpenerHasGivenWay() {
-        assertOneViewChangeInAViewAged(ofMillis(700));
-    }
-
-    private void assertOneViewChangeInAViewAged(Duration age) {
-        startUnderLoad();
+    @ParameterizedTest(name = "after {0} ms")
+    @ValueSource(ints = {200, 700})
+    void itCostsOneViewChangeInAYoungViewToo(int ageMillis) {
+        var national = new NationalLoad(SIDE_BY_SIDE);
+        Consortium consortium = national.consortium;
+        load(national, 20);
         long opened = consortium.view() + 1;
         var doubts = consortium.network().spreadDoubt(_ -> true);
         consortium.await("another view", () -> consortium.view() == opened);
         doubts.end();
-        consortium.runFor(age);
+        consortium.runFor(ofMillis(ageMillis));
         assertEquals(opened, consortium.view());
 
-        darken(siteOf(consortium.leader().name()));
+        national.darken(national.siteOf(consortium.leader().name()));
         consortium.runFor(ofMillis(700));
 
-        ExpectedFailure.promise(() -> assertEquals(1, consortium.view() - opened, "view changes"));
+        assertEquals(1, consortium.view() - opened, "view changes");
     }
 
-    @Test
-    void noWaitPassesASecondIfALaterLeaderWithholds() {
-        assertNoWaitPassesASecondUnder(new Withholder());
-    }
+    enum Lie {
+        WITHHOLDS,
+        CENSORS,
+        LETS_BLOCKS_PILE_UP,
+        RATIONS;
 
-    @Test
-    void norIfItCensorsABank() {
-        assertNoWaitPassesASecondUnder(new Censor(1));
-    }
-
-    @Test
-    @KnownBug("a transfer waited")
-    void norIfItLetsItsBlocksPileUp() {
-        assertNoWaitPassesASecondUnder(new Congester(Set.of("core-11", "core-12")));
+        Adversary against(int largeBank) {
+            return switch (this) {
+                case WITHHOLDS -> new Withholder();
+                case CENSORS -> new Censor(1);
+                case LETS_BLOCKS_PILE_UP -> new Congester(VICTIMS);
+                case RATIONS -> new Rationer(largeBank);
+            };
+        }
     }
 
     /// The leader's site goes dark, and whoever leads once the backlog has drained begins to lie.
-    private void assertNoWaitPassesASecondUnder(Adversary liar) {
-        Traffic traffic = startUnderLoad();
+    @ParameterizedTest(name = "{0}, and its bank congests: {1}")
+    @CsvSource({
+        "WITHHOLDS, false",
+        "CENSORS, false",
+        "LETS_BLOCKS_PILE_UP, false",
+        "LETS_BLOCKS_PILE_UP, true",
+        "RATIONS, true"
+    })
+    void noWaitPassesASecondIfALaterLeaderLies(Lie lie, boolean congests) {
+        var national = new NationalLoad(SIDE_BY_SIDE);
+        Consortium consortium = national.consortium;
+        Traffic traffic = load(national, 20);
         long view = consortium.view();
-        darken(siteOf(consortium.leader().name()));
+        national.darken(national.siteOf(consortium.leader().name()));
         consortium.runFor(ofMillis(800));
         assertEquals(view + 1, consortium.view());
 
-        consortium.leader().corrupt(liar);
-        Duration until = consortium.now().plusMillis(300);
-        consortium.runFor(ofMillis(1310));
+        consortium.leader().corrupt(lie.against(national.giant.bank()));
+        if (congests) congestDuringTheTurnOf(consortium.leader(), national);
 
-        Duration longest = Collections.max(consortium.banks().stream()
+        assertNoWaitPassesASecond(national, traffic);
+    }
+
+    /// The view after the liar's falls to the dark site.
+    @ParameterizedTest
+    @EnumSource(names = {"LETS_BLOCKS_PILE_UP", "RATIONS"})
+    void norIfTheLiarOpensTheNextViewAndCongestsIt(Lie lie) {
+        var national = new NationalLoad("abacabcbcdede");
+        Consortium consortium = national.consortium;
+        Traffic traffic = load(national, 20);
+        SimNode liar = consortium.voters().getFirst();
+        liar.corrupt(lie.against(national.giant.bank()));
+
+        national.darken(0);
+        consortium.await("the liar's view", () -> liar.equals(consortium.leader()));
+        congestDuringTheTurnOf(liar, national);
+
+        assertNoWaitPassesASecond(national, traffic);
+        assertEquals(4, consortium.view());
+    }
+
+    /// Otherwise a liar could hold up its own turn, and then the view that replaces it.
+    @Test
+    void theFirstOpenerOutsideTheDarkSiteTakesNoTurn() {
+        var national = new NationalLoad(SIDE_BY_SIDE);
+        List<SimNode> openers = national.consortium.voters();
+        national.darken(national.siteOf(openers.getFirst().name()));
+
+        Set<SimNode> leaders = leadersOfARound(national.consortium);
+
+        assertFalse(leaders.contains(openers.get(1)));
+        assertEquals(9, leaders.size());
+    }
+
+    /// Its echoes make every member take it for a neighbour.
+    @Test
+    void theNextOpenerCannotHaveAMemberSkippedByFeigningNearness() {
+        var national = new NationalLoad(SIDE_BY_SIDE);
+        SimNode opener = national.consortium.voters().getFirst();
+        opener.corrupt(new Adversary() {
+            @Override
+            public void outgoing(Peer to, Message message, Hands hands) {
+                if (to instanceof Peer.Node(var name) && message instanceof Heartbeat beat && beat.echoNanos() != 0) {
+                    long tripNanos = ofMillis(national.roundTripMillis(hands.name(), name))
+                            .toNanos();
+                    hands.send(to, restated(beat, beat.windowBytes(), beat.echoNanos() + tripNanos));
+                } else hands.send(to, message);
+            }
+        });
+        var elsewhere = new HashSet<>(national.consortium.members());
+        national.membersAt(national.siteOf(opener.name())).forEach(elsewhere::remove);
+
+        assertEquals(elsewhere, leadersOfARound(national.consortium));
+    }
+
+    private static Set<SimNode> leadersOfARound(Consortium consortium) {
+        var leaders = new HashSet<SimNode>();
+        for (int second = 0; second < 18; second++) {
+            leaders.add(consortium.leader());
+            consortium.runFor(ofSeconds(1));
+        }
+        assertEquals(1, consortium.view());
+        return leaders;
+    }
+
+    private static Traffic load(NationalLoad national, int perSmallBank) {
+        national.consortium.runFor(ofMillis(600));
+        var traffic =
+                new Traffic(national.consortium, Traffic.Mix.TRANSFERS).start(national.smallBanks(), perSmallBank);
+        national.giant.keepSending();
+        national.consortium.runFor(ofMillis(300));
+        return traffic;
+    }
+
+    private static void congestDuringTheTurnOf(SimNode liar, NationalLoad national) {
+        if (!liar.equals(national.consortium.leader())) return;
+        national.accomplice.sendAtOnce(CONGESTING_BYTES);
+        national.consortium.after(ofMillis(300), () -> congestDuringTheTurnOf(liar, national));
+    }
+
+    private static void assertNoWaitPassesASecond(NationalLoad national, Traffic traffic) {
+        Duration until = national.consortium.now().plusMillis(300);
+        national.consortium.runFor(ofMillis(1310));
+
+        Duration longest =
+                Collections.max(List.of(longestWait(national, traffic, until), national.giant.longestWait()));
+        assertTrue(longest.toMillis() <= 1000, () -> "a transfer waited " + longest);
+    }
+
+    private static Duration longestWait(NationalLoad national, Traffic traffic, Duration until) {
+        return Collections.max(national.smallBanks().stream()
                 .map(bank -> traffic.waitAt(1, bank, Duration.ZERO, until))
                 .toList());
-        ExpectedFailure.promise(() -> assertTrue(longest.toMillis() <= 1000, "a transfer waited over a second"));
     }
 
     /// Casts no vote and keeps its blocks from a few members, too few to end the view. It states a tiny window, so the
@@ -151,25 +216,21 @@ class DarkSiteTest {
         }
     }
 
-    /// Its echoes make a member of another site take it for a neighbour, and so ask to be skipped.
-    @Test
-    @KnownBug("an honest member got no turn")
-    void theNextOpenerCannotHaveAMemberSkippedByFeigningNearness() {
-        start("aaabbbcccddee");
-        var victim = consortium.members().get(5);
-        long tripNanos = ofMillis(ROUND_TRIP_MILLIS[0][1]).toNanos();
-        consortium.members().get(1).corrupt(new Adversary() {
-            @Override
-            public void outgoing(Peer to, Message message, Hands hands) {
-                if (to.equals(victim.peer()) && message instanceof Heartbeat beat && beat.echoNanos() != 0)
-                    hands.send(to, restated(beat, beat.windowBytes(), beat.echoNanos() + tripNanos));
-                else hands.send(to, message);
-            }
-        });
+    /// Leaves a large bank waiting, as a leader with a full window would, and listens to no urging.
+    private record Rationer(Censor censor) implements Adversary {
+        Rationer(int bank) {
+            this(new Censor(bank));
+        }
 
-        boolean led = consortium.runUntil(ofSeconds(6), () -> victim.equals(consortium.leader()));
+        @Override
+        public void outgoing(Peer to, Message message, Hands hands) {
+            censor.outgoing(to, message, hands);
+        }
 
-        ExpectedFailure.promise(() -> assertTrue(led, "an honest member got no turn"));
+        @Override
+        public boolean admits(Peer from, Message message, Hands hands) {
+            return !(message instanceof Urge) && censor.admits(from, message, hands);
+        }
     }
 
     private static Heartbeat restated(Heartbeat beat, int windowBytes, long echoNanos) {
@@ -186,58 +247,5 @@ class DarkSiteTest {
                 beat.wallMillis(),
                 beat.syncNanos(),
                 beat.reading());
-    }
-
-    private Traffic startUnderLoad() {
-        start("aaabbbcccddee");
-        RogueGateway giant = consortium.turnRogue(consortium.bank(SITES));
-        consortium.runFor(ofMillis(600));
-        var traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS).start(consortium.banks(), 20);
-        keepSending(giant, consortium.chain().headOf(giant.bank()));
-        consortium.runFor(ofMillis(300));
-        return traffic;
-    }
-
-    private void darken(int site) {
-        consortium
-                .network()
-                .isolate(consortium.members().stream()
-                        .filter(member -> siteOf(member.name()) == site)
-                        .toList());
-    }
-
-    private void start(String siteBySeat) {
-        for (int seat = 0; seat < siteBySeat.length(); seat++)
-            sites.put(consortium.members().get(seat).name(), siteBySeat.charAt(seat) - 'a');
-        for (SimBank bank : consortium.banks())
-            bank.gateways().forEach(gateway -> sites.put(gateway.name(), bank.index() % SITES));
-        Arrays.stream(ROUND_TRIP_MILLIS)
-                .flatMapToInt(Arrays::stream)
-                .filter(millis -> millis > 0)
-                .distinct()
-                .forEach(millis -> consortium
-                        .network()
-                        .delay(
-                                envelope -> ROUND_TRIP_MILLIS[siteOf(envelope.from())][siteOf(envelope.to())] == millis,
-                                ofMillis(millis).dividedBy(2)));
-        consortium.startAll();
-        consortium.awaitService();
-    }
-
-    /// The large bank's machine comes later, and is in the first.
-    private int siteOf(String host) {
-        return sites.getOrDefault(host, 0);
-    }
-
-    /// Its transfers are large, and cheap to decline.
-    private void keepSending(RogueGateway giant, ChainHead head) {
-        var account = new AccountId(giant.bank(), 1);
-        var reference = Reference.of(new byte[Reference.MAX_BYTES]);
-        var transfer = new Operation.Transfer(new UUID(0, 0), account, account, 1, 1, reference, false);
-        Batch batch = giant.sign(head, Collections.nCopies(500, transfer));
-        giant.submit(batch, consortium.members());
-        consortium.after(
-                ofNanos(batch.sizeBytes() * 1_000_000_000L / BYTES_PER_SECOND),
-                () -> keepSending(giant, requireNonNull(head.after(batch))));
     }
 }

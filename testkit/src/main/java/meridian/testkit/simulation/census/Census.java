@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.protocol.message.Message;
+import meridian.protocol.roster.Location;
 import meridian.replica.follower.FollowerSettings;
 import meridian.replica.seat.OrderingSettings;
 import meridian.testkit.simulation.Consortium;
@@ -43,9 +44,17 @@ final class Census {
                 .standbys(setup.standbys)
                 .banks(setup.banks)
                 .sites(setup.sites.count())
+                .located(node -> locationOf(node, setup))
                 .tuned(small -> small.with(new OrderingSettings(small.ordering().timing(), SEGMENT_BYTES))
                         .with(FollowerSettings.defaults()))
                 .found();
+    }
+
+    /// Members and then standbys are dealt out to the sites in turn.
+    private static Location locationOf(String node, Setup setup) {
+        int number = Integer.parseInt(node.substring(node.indexOf('-') + 1));
+        int dealt = (node.startsWith("core") ? 0 : setup.members) + number - 1;
+        return new Location("site-" + dealt % setup.sites.count());
     }
 
     /// The figures by name.

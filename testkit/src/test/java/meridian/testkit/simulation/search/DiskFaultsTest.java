@@ -28,7 +28,7 @@ class DiskFaultsTest {
                 .located(node -> new Location(node.equals("core-4") ? "core-3" : node))
                 .parameter(Parameter.SILENCE_MILLIS, 2000)
                 .start();
-        SimNode crowded = consortium.node("core-4");
+        SimNode crowded = consortium.members().getLast();
         var traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
         Stage stage = LongStream.range(0, 100)
                 .mapToObj(seed -> new Stage(consortium, new Dice(seed), traffic))

@@ -1,0 +1,31 @@
+package meridian.replica.liveness;
+
+import java.util.function.IntPredicate;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.roster.Roster;
+import meridian.protocol.roster.SeatOrder;
+
+/// The members that should take no turn in a view, because what ends it would end the next one too.
+/// `model/sites.py` checks this.
+public final class Understudies {
+    private Understudies() {}
+
+    /// A bit for each seat in the next opener's site, and for the first opener that this member hears. A site with
+    /// over f seats takes the quorum with it anyway.
+    ///
+    /// Everybody seconds a member's request to be skipped, and a liar can choose who hears it. So no member asks
+    /// for itself because of whom it hears.
+    public static long of(Committee committee, Roster roster, long view, int self, IntPredicate isGone) {
+        var sites = new SeatOrder(roster);
+        int opener = committee.leaderSeat(view + 1);
+        long seats = 0;
+        for (int seat = 0; seat < committee.size(); seat++) {
+            if (seat != opener && sites.shareASite(committee.member(opener), committee.member(seat)))
+                seats |= 1L << seat;
+        }
+        if (Long.bitCount(seats) >= committee.faults()) seats = 0;
+        int heard = opener;
+        while (heard != self && isGone.test(heard)) heard = (heard + 1) % committee.size();
+        return heard == opener || heard == self ? seats : seats | 1L << heard;
+    }
+}
