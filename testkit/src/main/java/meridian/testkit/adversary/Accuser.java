@@ -3,6 +3,7 @@ package meridian.testkit.adversary;
 import java.time.Duration;
 import java.util.List;
 import meridian.protocol.act.Act;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
@@ -42,7 +43,9 @@ public final class Accuser implements Adversary {
         rounds++;
         var forged = new Signed<>(Lies.withAnotherState(commit), victim.seat(), victim.signature());
         var proof = new Misbehaviour(victim, forged, null);
-        accuse(hands.roster().committee().member(victim.seat()), proof, hands);
+        // It knows only the founders, and the committee may have grown.
+        Committee founding = hands.roster().committee();
+        accuse(founding.member(victim.seat() % founding.size()), proof, hands);
     }
 
     /// Sends every node the proof, its second half as a stray and as a result, and an act that convicts the member.
