@@ -72,6 +72,10 @@ public final class Agreement {
         }
     }
 
+    public boolean isKnownToBePaid(Offer offer) {
+        return statuses.getOrDefault(offer, "").equals("ACSC");
+    }
+
     public boolean isPaid(Offer offer) {
         Placement placement = checker.banks().placementOf(offer.payer(), offer.id());
         return placement != null && placement.outcome() == Outcome.APPLIED;

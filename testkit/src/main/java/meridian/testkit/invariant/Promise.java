@@ -32,6 +32,8 @@ public enum Promise {
     /// Two banks hear the same outcome of a payment by message, and it credits the payee once at most, and only if
     /// accepted.
     BANKS_AGREE,
+    /// A payment's returns go to the account that paid, each once, and never add up to more than it.
+    WITHIN_ORIGINAL,
     /// An honest bank's id is on the ledger at most once.
     EXACTLY_ONCE,
     /// At most one certified answer for an id is not marked as replayed, and its call came before the id was executed.

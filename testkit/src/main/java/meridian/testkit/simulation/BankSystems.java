@@ -1,19 +1,25 @@
 package meridian.testkit.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.Await;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.gateway.exchange.Courier;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.Fate;
@@ -22,13 +28,17 @@ import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Investigation;
+import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Posted;
+import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
@@ -43,6 +53,8 @@ import meridian.protocol.operation.Operations;
 import meridian.protocol.port.Loop;
 import meridian.testkit.invariant.Agreement;
 import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.invariant.Restitution;
+import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.machine.Dice;
 
 /// What banks' own systems can do with messages at simulated gateways. Every final status goes to an [Agreement].
@@ -53,11 +65,19 @@ public final class BankSystems {
     private static final int PAYEE = 20;
     private static final SaltKeys KEYS = new SaltKeys(List.of(Hash.ZERO));
 
-    private record Life(Gateway core, Exchange exchange, Loop loop) {}
+    private record Life(Gateway core, Exchange exchange, Loop loop) {
+        Settler settler(SaltKeys keys) {
+            return new Settler(core, keys, 0, null, loop::nanoTime, loop::post);
+        }
+    }
 
     private final Consortium consortium;
     private final Dice dice;
     private final Agreement agreement;
+    private final Restitution restitution;
+    /// The ids of returns.
+    private final Set<Offer> returned = new HashSet<>();
+
     private final Map<String, Life> lives = new HashMap<>();
     private final Map<String, SaltKeys> ownKeys = new HashMap<>();
 
@@ -65,6 +85,7 @@ public final class BankSystems {
         this.consortium = consortium;
         this.dice = dice;
         agreement = new Agreement(consortium.checker(), this::isHonest);
+        restitution = new Restitution(consortium.checker(), this::isHonest);
         var announced = new HashSet<Hash>();
         // What an offer becomes depends on its verdict, so the checker is told of it as it is signed.
         consortium.network().tap((machine, message) -> {
@@ -73,10 +94,22 @@ public final class BankSystems {
                     || !announced.add(batch.hash())) return;
             int bank = batch.header().bank();
             for (Operation operation : Operations.unpack(bank, batch.operations())) {
-                if (!agreement.wasMade(new Offer(bank, operation.id()))) continue;
+                var used = new Offer(bank, operation.id());
+                if (!agreement.wasMade(used) && !returned.contains(used) && !claimsAReturn(bank, operation)) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
+    }
+
+    private boolean claimsAReturn(int bank, Operation operation) {
+        if (!(operation instanceof Operation.Cancel cancel)
+                || !cancel.reference().hex().matches("0e.{48}")) return false;
+        var bytes = ByteBuffer.wrap(cancel.reference().bytes()).position(1);
+        return returned.contains(new Offer(bank, new UUID(bytes.getLong(), bytes.getLong())));
+    }
+
+    Restitution restitution() {
+        return restitution;
     }
 
     boolean isHonest(int bank) {
@@ -115,19 +148,25 @@ public final class BankSystems {
                 consortium.roster().nameOfBank(payee));
     }
 
+    /// The same as a pacs.009.
+    public String pacs009(Offer offer, int payee, long amount) {
+        return pacs008(offer, payee, amount)
+                .replace("FIToFICstmrCdtTrf", "FICdtTrf")
+                .replace("trAgt>", "tr>");
+    }
+
     /// Gives `then` the status, unless the gateway dies first. So do all the calls here.
     public void send(SimGateway gateway, Offer offer, String pacs008, Duration timeout, Consumer<Pacs002.Entry> then) {
         agreement.made(offer);
-        Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1);
+        Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1).recast();
+        if (Kind.of(posted.document().messages().getFirst().version()) == Kind.BANK_TRANSFER) agreement.accepted(offer);
         call(
                 gateway,
                 life -> {
                     var payments = translator(life.core, life.loop)
                             .translate(posted.document().messages());
-                    var settler =
-                            new Settler(life.core, keysOf(gateway), 0, null, life.loop::nanoTime, life.loop::post);
                     return life.exchange
-                            .pay(settler, payments, posted.cuttings(), Await.DEFAULT, timeout)
+                            .pay(life.settler(keysOf(gateway)), payments, posted.cuttings(), Await.DEFAULT, timeout)
                             .thenApply(settled -> Map.entry(
                                     settled.settlements().getFirst().answer(),
                                     settled.entries(payments).toList().getFirst()));
@@ -137,6 +176,86 @@ public final class BankSystems {
                     heard("payer", offer, answered.getValue().verdict());
                     then.accept(answered.getValue());
                 });
+    }
+
+    /// Sends a pacs.004, each time under a new `MsgId`, and returns its id.
+    public UUID giveBack(SimGateway gateway, Part part, Duration timeout, Consumer<Verdict> then) {
+        Genesis genesis = consortium.genesis();
+        String pacs004 = """
+                <PmtRtr><GrpHdr><MsgId>%d</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>%s</RtrId>
+                <OrgnlUETR>%s</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="%s">%s</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>
+                """.formatted(
+                        dice.nextLong(),
+                        part.name(),
+                        part.original().id(),
+                        genesis.currency(),
+                        Amount.format(part.amount(), genesis.decimals()));
+        Posted posted = Pacs008.readAndKeep(pacs004.getBytes(UTF_8), null, 1).recast();
+        List<Return> returns = Return.allIn(posted, genesis.roster());
+        UUID id = returns.getFirst().id();
+        returned.add(new Offer(part.bank(), id));
+        restitution.sent(part, id, agreement.isKnownToBePaid(part.original()));
+        call(
+                gateway,
+                life -> life.exchange.giveBack(
+                        life.settler(keysOf(gateway)),
+                        translator(life.core, life.loop),
+                        returns,
+                        posted.cuttings(),
+                        Await.DEFAULT,
+                        timeout),
+                settled -> {
+                    var _ = consortium
+                            .checker()
+                            .banks()
+                            .certifiedHeightFor(settled.getFirst().answer());
+                    Verdict verdict =
+                            returns.getFirst().status(settled.getFirst()).verdict();
+                    if (!verdict.status().equals("PDNG")) restitution.heard(part, verdict.status(), verdict.code());
+                    then.accept(verdict);
+                });
+        return id;
+    }
+
+    /// Sends a pacs.028 from either bank. `then` gets `PDNG` if the gateway cannot tell.
+    public void askStatus(SimGateway gateway, Offer offer, Duration timeout, Consumer<Verdict> then) {
+        String pacs028 =
+                "<FIToFIPmtStsReq><TxInf><OrgnlUETR>%s</OrgnlUETR><InstdAgt>%s</InstdAgt></TxInf></FIToFIPmtStsReq>"
+                        .formatted(offer.id(), agent(offer.payer()));
+        var message = Pacs008.readAndKeep(pacs028.getBytes(UTF_8), null, 1)
+                .others()
+                .getFirst()
+                .message();
+        StatusRequest request = StatusRequest.allIn(message, "").getFirst();
+        call(
+                gateway,
+                life -> life.exchange
+                        .statusOf(life.settler(keysOf(gateway)), translator(life.core, life.loop), request, timeout)
+                        .thenApply(Pacs002.Entry::verdict)
+                        .exceptionallyCompose(failure -> failure.getCause() instanceof UnavailableException
+                                ? completedFuture(Verdict.pending("unavailable"))
+                                : failedFuture(failure)),
+                verdict -> {
+                    heard("bank that asked", offer, verdict);
+                    then.accept(verdict);
+                });
+    }
+
+    /// Sends a camt.056.
+    public void recall(SimGateway gateway, int payee, Consumer<Courier.Reach> then) {
+        String camt056 =
+                "<FIToFIPmtCxlReq><Assgnmt><Id>C</Id><Assgne><Agt>%s</Agt></Assgne></Assgnmt><Undrlyg/></FIToFIPmtCxlReq>"
+                        .formatted(agent(payee));
+        var message = Investigation.of(Pacs008.readAndKeep(camt056.getBytes(UTF_8), null, 1));
+        call(
+                gateway,
+                life -> life.exchange.deliver(payee, message, Duration.ofSeconds(1)),
+                sent -> then.accept(sent.reach()));
+    }
+
+    private String agent(int bank) {
+        return "<FinInstnId><Othr><Id>bank:%s</Id></Othr></FinInstnId>"
+                .formatted(consortium.roster().nameOfBank(bank));
     }
 
     /// As a process does that starts, and finds that its bank has used messages.

@@ -34,6 +34,7 @@ public final class OfferTraffic {
     private final List<SimBank> banks;
 
     private final BankSystems systems;
+    private final ReturnTraffic returns;
     private final Map<Offer, String> openAtPayer = new LinkedHashMap<>();
     private final Map<Ticket.Ref, Ticket> openAtPayee = new LinkedHashMap<>();
     private final Map<String, Long> polls = new HashMap<>();
@@ -48,6 +49,7 @@ public final class OfferTraffic {
         this.dice = dice;
         banks = List.copyOf(consortium.banks());
         systems = new BankSystems(consortium, dice.fork());
+        returns = new ReturnTraffic(systems, dice.fork(), this::anyGateway);
         var _ = banks.get(PAYEE).addSpare();
         offerNext();
         repeatWhatIsOpen();
@@ -76,11 +78,19 @@ public final class OfferTraffic {
         isFinishing = true;
         consortium.await(
                 "an outcome of every offer",
-                () -> (openAtPayer.isEmpty() && openAtPayee.values().stream().noneMatch(this::isOwed))
+                () -> (returns.hasEnded()
+                                && openAtPayer.isEmpty()
+                                && openAtPayee.values().stream().noneMatch(this::isOwed))
                         || !consortium.checker().isWithinFaultModel());
         isFinished = true;
         systems.agreement().requireLedgerExplained();
+        systems.restitution().requireLedgerExplained();
         return paid;
+    }
+
+    /// How many returns have been paid, and have reached the other bank's system.
+    public int returned() {
+        return returns.arrived();
     }
 
     /// A rogue may leave an id unused and pay it at any later time, so no final status of that offer would be true.
@@ -99,6 +109,7 @@ public final class OfferTraffic {
         consortium.after(dice.millis(20, 600), this::offerNext);
         if (consortium.chain().height() == 0
                 || !banks.get(PAYEE).gateway().core().hasNewForms()) return;
+        returns.payNext();
         var id = new UUID(dice.nextLong(), dice.nextLong());
         long amount = dice.chance(0.1) ? Long.MAX_VALUE : 1;
         for (int payer : dice.some(dice.chance(0.4) ? 2 : 1, List.of(0, Math.min(2, banks.size() - 1)))) {
@@ -127,6 +138,7 @@ public final class OfferTraffic {
         openAtPayer.keySet().removeIf(offer -> !systems.isHonest(offer.payer()));
         if (!systems.isHonest(PAYEE)) openAtPayee.clear();
         banks.stream().limit(3).map(SimBank::gateway).forEach(systems::resume);
+        returns.repeatWhatIsOpen(isFinishing);
         List.copyOf(openAtPayer.keySet()).forEach(this::send);
         for (Ticket ticket : List.copyOf(openAtPayee.values())) systems.ask(anyGateway(PAYEE), ticket, this::ended);
         for (SimGateway gateway : banks.get(PAYEE).gateways())

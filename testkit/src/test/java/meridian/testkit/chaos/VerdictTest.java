@@ -480,7 +480,14 @@ class VerdictTest {
         run.events.add(new Event.Expectation(SECOND, Promise.GOVERNED, "enact", "1", "0"));
         run.events.add(new Event.Expectation(SECOND, Promise.SECRETS_KEPT, "core-2", "[]", "[token]"));
         run.events.add(new Event.Expectation(SECOND, Promise.BANKS_AGREE, "an offer", "ACSC", "RJCT"));
-        assertBreaks(Promise.BANKS_AGREE, Promise.RULES_KEPT, Promise.GOVERNED, Promise.SECRETS_KEPT, Promise.RECOVERS);
+        run.events.add(new Event.Expectation(SECOND, Promise.WITHIN_ORIGINAL, "a return", "AM09", "ACSC"));
+        assertBreaks(
+                Promise.BANKS_AGREE,
+                Promise.WITHIN_ORIGINAL,
+                Promise.RULES_KEPT,
+                Promise.GOVERNED,
+                Promise.SECRETS_KEPT,
+                Promise.RECOVERS);
     }
 
     private void assertBreaks(Promise... promises) throws IOException {

@@ -345,5 +345,6 @@ class AskThenPayTest {
         }
 
         assertTrue(traffic.finish() > 10);
+        assertTrue(traffic.returned() > 0);
     }
 }

@@ -15,6 +15,7 @@ public enum Promise {
     CERTIFICATE_NAMED("An outcome names its certificate, of the kind that was asked for"),
     STATUS_TRUE("A pacs.002 describes the transaction that was sent"),
     BANKS_AGREE("Both banks hear one outcome of a message, which credits once"),
+    WITHIN_ORIGINAL("The returns of a payment never add up to more than it"),
     REFUSES_WITHOUT_QUORUM("Without a quorum, writes are refused"),
     SERVICE_RESUMES("Service is back within 10 s of a quorum's return"),
     CHEAT_CAUGHT("A cheat is proved within 30 s, and replaced"),

@@ -94,15 +94,7 @@ final class Remittances {
     /// Returns the final status.
     private String send(Account payer, UUID id, SplittableRandom own) throws InterruptedException {
         Teller teller = payer.teller();
-        String transaction =
-                "<CdtTrfTxInf><PmtId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt Ccy=\"%s\">%s</IntrBkSttlmAmt>%s%s</CdtTrfTxInf>"
-                        .formatted(
-                                id,
-                                teller.plan().header().currency(),
-                                teller.amount(1),
-                                Pacs.party("Dbtr", payer.name()),
-                                Pacs.party("Cdtr", payee.name()));
-        String message = Pacs.envelope("offer", 1, transaction)
+        String message = Pacs.envelope("offer", 1, transaction(id, payer, payee, 1))
                 .replace("</MsgId>", "</MsgId><CreDtTm>" + Instant.now() + "</CreDtTm>");
         while (true) {
             Reply reply = teller.api().attempt(own).post("/v1/messages", message);
@@ -110,6 +102,17 @@ final class Remittances {
             if (!status.equals("PDNG")) return status;
             Thread.sleep(RETRY_PAUSE);
         }
+    }
+
+    static String transaction(UUID id, Account payer, Account payee, long amount) {
+        Teller teller = payer.teller();
+        return "<CdtTrfTxInf><PmtId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt Ccy=\"%s\">%s</IntrBkSttlmAmt>%s%s</CdtTrfTxInf>"
+                .formatted(
+                        id,
+                        teller.plan().header().currency(),
+                        teller.amount(amount),
+                        Pacs.party("Dbtr", payer.name()),
+                        Pacs.party("Cdtr", payee.name()));
     }
 
     private void expect(String what, String expected, String actual) {

@@ -78,5 +78,9 @@ public final class Traffic {
             crew.repeat(Duration.ofMillis(200), () -> inbox.serve(crew, forPayee));
             crew.repeat(Duration.ofMillis(200), () -> new Remittances(tellers, inbox, tally, forPayers).play(crew));
         }
+        for (int i = 0; i < SCRIPTS; i++) {
+            SplittableRandom own = fresh.split();
+            crew.repeat(Duration.ofMillis(200), () -> new Refunds(tellers, own).play(crew));
+        }
     }
 }

@@ -1,0 +1,156 @@
+package meridian.testkit.scenario;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import meridian.gateway.exchange.Courier;
+import meridian.gateway.exchange.Delivery;
+import meridian.gateway.exchange.Tray;
+import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.chain.Batch;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.invariant.Restitution.Part;
+import meridian.testkit.simulation.BankSystems;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.OfferTraffic;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// Returns and recalls through the loss of gateways. Every status is checked against the ledger as it is heard.
+class ReturnsTest {
+    private static final int PAYEE = OfferTraffic.PAYEE;
+    private static final Duration LONG = Duration.ofSeconds(25);
+    private static final Verdict TOO_MUCH = Verdict.rejected("AM09", "above_original");
+
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(4).standbys(2).watchers(0).banks(6).start();
+    private final BankSystems systems = new BankSystems(consortium, consortium.newDice());
+    private final SimGateway payer = consortium.bank(0).gateway();
+    private final SimGateway payee = consortium.bank(PAYEE).gateway();
+    private final SimGateway spare = consortium.bank(PAYEE).addSpare();
+
+    private <T> T await(Consumer<Consumer<T>> call) {
+        var results = new ArrayList<T>();
+        call.accept(results::add);
+        consortium.await("an answer", () -> !results.isEmpty());
+        return results.getFirst();
+    }
+
+    private Offer paidTen() {
+        var offer = new Offer(0, consortium.bank(0).newId());
+        for (SimGateway each : List.of(payee, spare)) systems.poll(each, 0, Duration.ZERO, _ -> {});
+        String message = systems.pacs009(offer, PAYEE, 10);
+        assertEquals(
+                Verdict.PAID,
+                this.<Pacs002.Entry>await(then -> systems.send(payer, offer, message, LONG, then))
+                        .verdict());
+        return offer;
+    }
+
+    private void send(SimGateway at, Part part, Consumer<Verdict> then) {
+        var _ = systems.giveBack(at, part, LONG, then);
+    }
+
+    private Verdict giveBack(SimGateway at, Part part) {
+        return await(then -> send(at, part, then));
+    }
+
+    private List<Kind> toldAt(SimGateway gateway) {
+        Tray.Page page = await(then -> systems.poll(gateway, 0, Duration.ZERO, then));
+        systems.poll(gateway, page.ack(), Duration.ZERO, _ -> {});
+        return page.messages().stream()
+                .flatMap(each -> each instanceof Delivery.Told told ? Stream.of(told.kind()) : Stream.of())
+                .toList();
+    }
+
+    private void wipe(SimGateway gateway) {
+        gateway.wipe();
+        gateway.start();
+        consortium.runFor(Duration.ofSeconds(1));
+        systems.poll(gateway, 0, Duration.ZERO, _ -> {});
+        consortium.runFor(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void ofPartsThatRaceAtTwoGatewaysAsManyArePaidAsFit() {
+        Offer original = paidTen();
+        var verdicts = new ArrayList<Verdict>();
+        for (int i = 0; i < 3; i++) {
+            send(payee, new Part(PAYEE, original, "R" + i, 4), verdicts::add);
+            send(spare, new Part(PAYEE, original, "R" + (2 - i), 4), verdicts::add);
+        }
+        consortium.await("six answers", () -> verdicts.size() == 6);
+
+        assertEquals(
+                List.of(4, 2),
+                List.of(Collections.frequency(verdicts, Verdict.PAID), Collections.frequency(verdicts, TOO_MUCH)));
+    }
+
+    /// The first part is lost before its claim, after it, or after its transfer.
+    @ParameterizedTest
+    @CsvSource({"0, AM09, ''", "1, DS02, ''", "2, '', AM09"})
+    void theSpareKeepsTheLimitWhereverTheWriterIsLost(int batches, String first, String second) {
+        Offer original = paidTen();
+        var signed = new HashSet<Hash>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.Submit(Batch batch)
+                    && batch.header().bank() == PAYEE) signed.add(batch.hash());
+        });
+        var lost = new Part(PAYEE, original, "lost", 6);
+        send(payee, lost, _ -> {});
+        consortium.await("its batches", () -> signed.size() == batches);
+        consortium.runFor(Duration.ofMillis(1));
+        payee.wipe();
+
+        assertEquals(
+                second, giveBack(spare, new Part(PAYEE, original, "next", 6)).code());
+        assertEquals(first, giveBack(spare, lost).code());
+        payee.start();
+        consortium.await("its roster", () -> payee.core().hasProvenRoster());
+        assertEquals(TOO_MUCH, giveBack(payee, new Part(PAYEE, original, "more", 5)));
+        assertEquals(Verdict.PAID, giveBack(payee, new Part(PAYEE, original, "rest", 4)));
+    }
+
+    @Test
+    void aReturnArrivesAfterTheLossOfEitherGatewayAndAResendAfterThatOfBoth() {
+        Offer original = paidTen();
+        assertEquals(Verdict.PAID, giveBack(payee, new Part(PAYEE, original, "a", 1)));
+        wipe(payer);
+        assertEquals(List.of(Kind.RETURN), toldAt(payer));
+
+        assertEquals(Verdict.PAID, giveBack(payee, new Part(PAYEE, original, "b", 1)));
+        wipe(payee);
+        assertEquals(List.of(Kind.RETURN), toldAt(payer));
+
+        wipe(payer);
+        assertEquals(Verdict.PAID, giveBack(spare, new Part(PAYEE, original, "b", 1)));
+        assertEquals(List.of(Kind.RETURN), toldAt(payer));
+    }
+
+    @Test
+    void aRecallIsRepeatedUntilTheOtherSystemHasTakenIt() {
+        assertEquals(Courier.Reach.NOT_REACHED, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        wipe(payee);
+        assertEquals(Courier.Reach.IN_INBOX, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        wipe(payee);
+        assertEquals(List.of(Kind.RECALL), toldAt(payee));
+
+        consortium.runFor(Duration.ofSeconds(1));
+        wipe(payee);
+        assertEquals(Courier.Reach.TAKEN, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(List.of(), toldAt(payee));
+    }
+}
