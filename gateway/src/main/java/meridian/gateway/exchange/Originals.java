@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Feed;
@@ -14,37 +13,53 @@ import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
-import meridian.protocol.genesis.Genesis;
+import meridian.gateway.iso.Stored;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the payments that a bank's messages quote. Any thread may call it, and a future fails as a [Gateway]'s read
 /// does.
 record Originals(Gateway gateway, Loop loop, Credits credits) {
     /// What other banks have done under its id. If none has credited this one, that holds at the newest height.
     CompletableFuture<List<Fate>> fatesOf(Original quoted, Duration timeout) {
-        Optional<Original.Place> place = quoted.placeInLedger();
         return idsOf(quoted, quoted.ids(gateway.genesis().roster()), timeout)
                 .thenCompose(ids -> fatesOf(ids, timeout))
                 .thenApply(fates -> fates.stream()
-                        .filter(fate -> place.isEmpty() || place.get().equals(fate.place()))
+                        .filter(fate -> quoted.mayBeAt(fate.place()))
                         .toList());
     }
 
-    /// By the bank's own use of the id. Failing that, by what the bank that is asked has done with it here.
+    /// By the bank's own use of the id, or by what the bank that is asked has done with it here.
+    ///
+    /// @param asked negative if there is none
     CompletableFuture<Pacs002.Entry> statusOf(StatusRequest request, Settler settler, int asked, Duration timeout) {
-        Genesis genesis = gateway.genesis();
-        return idsOf(request.original(), request.ids(genesis.roster()), timeout)
-                .thenCompose(ids -> settler.firstStored(ids, timeout).thenCompose(own -> {
-                    if (own.filter(request.original()::mayBe).isPresent())
-                        return completedFuture(request.answer(own.get(), settler.keys(), genesis));
-                    return fatesOf(asked < 0 ? List.of() : ids, timeout)
-                            .thenApply(fates -> fates.stream()
-                                    .filter(fate -> fate.payer() == asked)
-                                    .map(fate -> request.answer(
-                                            fate.id(), fate.verdict(), fate.amount(), fate.place(), genesis))
+        boolean mayBeCredit = asked >= 0 && asked != gateway.bank();
+        return idsOf(request.original(), request.ids(gateway.genesis().roster()), timeout)
+                .thenCompose(ids -> settler.firstStored(ids, timeout)
+                        .thenCombine(fatesOf(mayBeCredit ? ids : List.of(), timeout), (stored, fates) -> {
+                            Stored own = stored.filter(
+                                            each -> request.original().mayBeAt(each.place()))
+                                    .orElse(null);
+                            Fate other = fates.stream()
+                                    .filter(fate -> fate.payer() == asked
+                                            && request.original().mayBeAt(fate.place()))
                                     .findFirst()
-                                    .orElseGet(() -> request.unsettled(ids.isEmpty() ? null : ids.getFirst())));
-                }));
+                                    .orElse(null);
+                            if (other != null) return statusOf(request, other, own);
+                            if (own != null) return request.answer(own, settler.keys(), gateway.genesis());
+                            return request.unsettled(ids.isEmpty() ? null : ids.getFirst());
+                        }));
+    }
+
+    /// A bank that passes a payment on has two legs under one UETR, and a cancel does not show whom it would have paid.
+    private Pacs002.Entry statusOf(StatusRequest request, Fate other, @Nullable Stored own) {
+        boolean isClear = own == null
+                || (own.operation() instanceof Operation.Transfer onward
+                        && onward.to().bank() != other.payer());
+        return isClear
+                ? request.answer(other.id(), other.verdict(), other.amount(), other.place(), gateway.genesis())
+                : request.ambiguous(other.id());
     }
 
     private CompletableFuture<Long> newest(Duration timeout) {

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import meridian.client.Await;
+import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Asking;
 import meridian.gateway.iso.Instruction;
@@ -28,11 +31,14 @@ final class Returns {
     private static final Duration PAUSE = Duration.ofMillis(50);
     /// For how long a return goes on after its caller has been answered.
     private static final Duration AFTERWARDS = Duration.ofSeconds(20);
+    /// Of the requests that go on, which the server no longer counts once it has answered.
+    private static final int MAX_BYTES = 32 << 20;
 
     private final Gateway gateway;
     private final Loop loop;
     private final Originals originals;
     private final Courier courier;
+    private final Semaphore room = new Semaphore(MAX_BYTES);
 
     Returns(Gateway gateway, Loop loop, Originals originals, Courier courier) {
         this.gateway = gateway;
@@ -49,6 +55,13 @@ final class Returns {
             List<byte[]> cuttings,
             Await await,
             Duration timeout) {
+        int weight = cuttings.stream()
+                .mapToInt(each -> each.length + Room.OVERHEAD_BYTES)
+                .sum();
+        if (!room.tryAcquire(weight))
+            return completedFuture(returns.stream()
+                    .map(each -> Settlement.uncertified(each.id(), Status.REFUSED, Reasons.OVERLOADED))
+                    .toList());
         var request = new Request(
                 settler,
                 translator,
@@ -65,7 +78,10 @@ final class Returns {
             last.put(original, all.getLast());
             told.add(all.getLast().thenCompose(one::tell));
         }
-        var ended = CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new));
+        var ended = CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> room.release(weight))
+                // Completing a stage early would skip its action.
+                .copy();
         loop.after(timeout, () -> ended.complete(null));
         return ended.thenApplyAsync(
                 _ -> IntStream.range(0, returns.size())

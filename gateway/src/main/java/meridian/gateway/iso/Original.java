@@ -91,9 +91,8 @@ public record Original(
     }
 
     /// Unless it quotes another place. Two banks may use one id.
-    public boolean mayBe(Stored own) {
-        return placeInLedger().stream()
-                .allMatch(new Place(own.outcome().height(), own.outcome().index())::equals);
+    public boolean mayBeAt(Place found) {
+        return placeInLedger().stream().allMatch(found::equals);
     }
 
     /// The id of its return with this `RtrId`. With none, the return's `MsgId` stands in, as it does for a `TxId`.

@@ -77,7 +77,7 @@ public record StatusRequest(
             default -> Verdict.pending(Settlement.CONTENT_NOT_COMPARED);
         };
         long moved = stored.operation() instanceof Operation.Transfer transfer ? transfer.amount() : 0;
-        return answer(stored.id(), verdict, moved, new Original.Place(outcome.height(), outcome.index()), genesis);
+        return answer(stored.id(), verdict, moved, stored.place(), genesis);
     }
 
     /// By what any bank's id holds.
@@ -91,6 +91,10 @@ public record StatusRequest(
 
     public Pacs002.Entry unsettled(@Nullable UUID id) {
         return entry(id, Verdict.pending(NOT_SETTLED), new Original.Place(0, 0));
+    }
+
+    public Pacs002.Entry ambiguous(UUID id) {
+        return entry(id, Verdict.pending(Obstacle.AMBIGUOUS_ORIGINAL.label()), new Original.Place(0, 0));
     }
 
     private Pacs002.Entry entry(@Nullable UUID id, Verdict verdict, Original.Place place) {

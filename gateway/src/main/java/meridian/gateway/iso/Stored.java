@@ -14,6 +14,10 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
     private static final byte POINTER = 0x0B;
     private static final int POINTER_BYTES = 1 + 2 * Long.BYTES;
 
+    public Original.Place place() {
+        return new Original.Place(outcome.height(), outcome.index());
+    }
+
     UUID id() {
         return operation.id();
     }

@@ -308,6 +308,21 @@ class ReturnsApiTest extends MessagesOverHttp {
     }
 
     @Test
+    void aBankThatPassesAPaymentOnNeverGetsOneLegsStatusForTheOther() throws Exception {
+        UUID declined = pay(pay(randomUUID(), "B01-10", "B02-10", "5"), "B02-10", "B03-10", "5000");
+        UUID rejected = pay(pay(randomUUID(), "B01-10", "B02-10", "5"), "B02-10", "B03-10", "0");
+
+        assertEquals(
+                "ACSC, RJCT AM04, PDNG ambiguous_original, RJCT AM01",
+                send(
+                        "B02",
+                        pacs028(
+                                quote(declined) + agent("InstdAgt", "B01"), quote(declined) + agent("InstdAgt", "B03"),
+                                quote(rejected) + agent("InstdAgt", "B01"),
+                                        quote(rejected) + agent("InstdAgt", "B03"))));
+    }
+
+    @Test
     void aRecallWaitsForItsBankAndIsDeliveredOnceItsSystemHasIt() throws Exception {
         String recall = camt056("B01", "B03");
         Answer first = post("B01", "/v1/messages", recall);
