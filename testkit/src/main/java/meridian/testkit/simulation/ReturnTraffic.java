@@ -24,6 +24,9 @@ import meridian.testkit.simulation.machine.Dice;
 final class ReturnTraffic {
     private static final int PAYER = 0;
     private static final int AMOUNT = 10;
+    /// The first payment leaves enough that no lack of funds hides a return too many.
+    private static final int FLOAT = 50;
+
     private static final int PARTS = 4;
     private static final int MOST_PAYMENTS = 12;
     private static final Duration ROUND = Duration.ofMillis(700);
@@ -37,6 +40,7 @@ final class ReturnTraffic {
     private final Map<UUID, Part> byId = new HashMap<>();
     private final Set<Part> arrived = new HashSet<>();
     private int made;
+    private boolean isFunded;
 
     ReturnTraffic(BankSystems systems, Dice dice, IntFunction<SimGateway> anyGateway) {
         this.systems = systems;
@@ -48,7 +52,7 @@ final class ReturnTraffic {
         if (made >= MOST_PAYMENTS || !dice.chance(0.2) || !areHonest()) return;
         made++;
         var offer = new Offer(PAYER, new UUID(dice.nextLong(), dice.nextLong()));
-        unpaid.put(offer, systems.pacs009(offer, PAYEE, AMOUNT));
+        unpaid.put(offer, systems.pacs009(offer, PAYEE, isFunded ? AMOUNT : FLOAT));
         pay(offer);
         if (dice.chance(0.3)) begin(new Part(PAYEE, offer, "early", 3));
     }
@@ -78,6 +82,7 @@ final class ReturnTraffic {
     private void pay(Offer offer) {
         systems.send(anyGateway.apply(PAYER), offer, requireNonNull(unpaid.get(offer)), ROUND, status -> {
             if (status.verdict().status().equals("PDNG") || unpaid.remove(offer) == null || !areHonest()) return;
+            isFunded |= !status.verdict().isRejection();
             for (int i = 0; i < PARTS; i++) begin(new Part(PAYEE, offer, "part " + i, 3L + dice.nextInt(4)));
             systems.askStatus(anyGateway.apply(dice.chance(0.5) ? PAYER : PAYEE), offer, ROUND, _ -> {});
         });

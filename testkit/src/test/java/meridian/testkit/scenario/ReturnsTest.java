@@ -49,10 +49,16 @@ class ReturnsTest {
         return results.getFirst();
     }
 
+    /// The payee has other money too, so that no lack of funds stops a return.
     private Offer paidTen() {
+        var _ = paid(50);
+        return paid(10);
+    }
+
+    private Offer paid(long amount) {
         var offer = new Offer(0, consortium.bank(0).newId());
         for (SimGateway each : List.of(payee, spare)) systems.poll(each, 0, Duration.ZERO, _ -> {});
-        String message = systems.pacs009(offer, PAYEE, 10);
+        String message = systems.pacs009(offer, PAYEE, amount);
         assertEquals(
                 Verdict.PAID,
                 this.<Pacs002.Entry>await(then -> systems.send(payer, offer, message, LONG, then))
@@ -97,6 +103,20 @@ class ReturnsTest {
         assertEquals(
                 List.of(4, 2),
                 List.of(Collections.frequency(verdicts, Verdict.PAID), Collections.frequency(verdicts, TOO_MUCH)));
+    }
+
+    @Test
+    void aGatewayThatIsBehindDoesNotCallAPaymentUnknown() {
+        var _ = paid(50);
+        consortium.runFor(Duration.ofSeconds(1));
+        var deafness = consortium
+                .network()
+                .alter(envelope -> envelope.to().equals(spare.name()) ? List.of() : List.of(envelope.message()));
+        Offer original = paid(10);
+        consortium.runFor(Duration.ofMillis(300));
+        deafness.end();
+
+        assertEquals(Verdict.PAID, giveBack(spare, new Part(PAYEE, original, "R", 10)));
     }
 
     /// The first part is lost before its claim, after it, or after its transfer.
