@@ -70,6 +70,8 @@ public final class CancelCommand implements Subcommand {
     }
 
     private static void report(BankGateway gateway, UUID id, Answer answer) throws InterruptedException {
+        if (answer.status() == Status.EXPIRED)
+            throw new CommandFailure(answer.describe() + ": the id may have paid; look for it in the bank's feed");
         if (!answer.status().isCertified()) throw new CommandFailure(answer.describe() + NOT_SETTLED);
         Terminal.out()
                 .println(
