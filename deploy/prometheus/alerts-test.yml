@@ -154,3 +154,32 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m
         exp_samples: [{ labels: '{alertname="MeridianKeyUnavailable", instance="down"}', value: 1 }]
+  - name: certificates alert three weeks before they expire, and a failed reload after a minute
+    interval: 1m
+    input_series:
+      - { series: 'meridian_tls_expiry_timestamp_seconds{file="tls_certificate"}', values: 1728000x3 }
+      - { series: 'meridian_tls_expiry_timestamp_seconds{file="client_ca"}', values: 1900800x3 }
+      - { series: 'meridian_tls_caller_expiry_timestamp_seconds{subject="teller"}', values: 86400x3 }
+      - { series: 'meridian_reload_refusals{instance="broken"}', values: 1x3 }
+      - { series: 'meridian_reload_refusals{instance="renewing"}', values: 0 0 0 1 }
+    promql_expr_test:
+      - expr: count by (alertname, file, subject, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{alertname="MeridianCertificateExpiring", file="tls_certificate"}', value: 1 }
+          - { labels: '{alertname="MeridianCertificateExpiring", subject="teller"}', value: 1 }
+          - { labels: '{alertname="MeridianReloadFailed", instance="broken"}', value: 1 }
+  - name: an account alerts below its floor, or when it cannot be read
+    interval: 1m
+    input_series:
+      - { series: 'meridian_account_floor{account="B01-1"}', values: 100x2 }
+      - { series: 'meridian_account_available{account="B01-1"}', values: 500 200 99.99 }
+      - { series: 'meridian_account_floor{account="B01-2"}', values: 100x2 }
+      - { series: 'meridian_account_available{account="B01-2"}', values: 100x2 }
+      - { series: 'meridian_account_age_seconds{account="B01-2"}', values: 0+60x2 }
+    promql_expr_test:
+      - expr: count by (alertname, account) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="MeridianLiquidityLow", account="B01-1"}', value: 1 }
+          - { labels: '{alertname="MeridianLiquidityUnknown", account="B01-2"}', value: 1 }

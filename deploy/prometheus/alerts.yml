@@ -177,3 +177,29 @@ groups:
         annotations:
           summary: "The device with the {{ $labels.key }} key of {{ $labels.instance }} does not sign"
           runbook: docs/monitoring.md#meridiankeyunavailable
+      - alert: MeridianCertificateExpiring
+        expr: (meridian_tls_expiry_timestamp_seconds or meridian_tls_caller_expiry_timestamp_seconds) - time() < 21 * 86400
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate {{ $labels.file }}{{ $labels.subject }} at {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#meridiancertificateexpiring
+      - alert: MeridianReloadFailed
+        expr: meridian_reload_refusals > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot take up a changed token, TLS file or setting"
+          runbook: docs/monitoring.md#meridianreloadfailed
+      - alert: MeridianLiquidityLow
+        expr: meridian_account_available < meridian_account_floor
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.account }} is below its floor, and can pay {{ $value | humanize }}"
+          runbook: docs/monitoring.md#meridianliquiditylow
+      - alert: MeridianLiquidityUnknown
+        expr: meridian_account_age_seconds > 60
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not read {{ $labels.account }} for {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#meridianliquidityunknown

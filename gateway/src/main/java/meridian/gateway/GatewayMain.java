@@ -29,7 +29,8 @@ public final class GatewayMain {
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
             OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
-            var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT);
+            var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT)
+                    .following(launch.settings());
             PlannedStop.does(process::leave);
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
             Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(process));

@@ -7,6 +7,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,6 @@ import meridian.client.store.BackupSettings;
 import meridian.client.store.RocksStore;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
-import meridian.gateway.access.Scope;
 import meridian.gateway.api.Api;
 import meridian.gateway.api.Caller;
 import meridian.gateway.api.Rehearsal;
@@ -42,13 +42,13 @@ import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
+import meridian.gateway.liquidity.FloorWatch;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Bank;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
-import meridian.server.http.Token;
 import meridian.server.metrics.Metrics;
 import meridian.server.objects.StoreSettings;
 import meridian.server.process.Resources;
@@ -57,6 +57,7 @@ import meridian.transport.io.IoThreads;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
 
 /// A running gateway for one or more banks, with its HTTP server. Another program may host one in its own JVM.
 public final class GatewayProcess implements AutoCloseable {
@@ -73,6 +74,7 @@ public final class GatewayProcess implements AutoCloseable {
     private static final Duration LAST_ANSWERS = Duration.ofMillis(1400);
     private static final Duration IDLE_POLL = Duration.ofMillis(500);
 
+    private final LiveSettings live;
     private final Resources resources = new Resources();
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
     private List<String> names = List.of();
@@ -82,11 +84,19 @@ public final class GatewayProcess implements AutoCloseable {
 
     private Runnable leaving = () -> {};
 
-    private GatewayProcess() {}
+    private GatewayProcess(LiveSettings live) {
+        this.live = live;
+    }
 
     public static GatewayProcess start(Path settingsFile, ClientSettings tuning) {
         GatewaySettings settings = GatewaySettings.read(settingsFile);
-        return start(settings, settings.data(), tuning);
+        return start(settings, settings.data(), tuning).following(settingsFile);
+    }
+
+    /// Has it take up changes to the tokens, TLS files and floors that this file lists.
+    GatewayProcess following(Path settingsFile) {
+        live.follow(settingsFile);
+        return this;
     }
 
     /// Returns once every bank is restored, and serves each as soon as it is. Calls that come before a bank's opening
@@ -95,7 +105,7 @@ public final class GatewayProcess implements AutoCloseable {
     /// @throws StartupException if the settings, keys or port cannot be used, or no bank's data folder can, or one
     /// is of a newer release
     public static GatewayProcess start(GatewaySettings settings, Path data, ClientSettings tuning) {
-        var process = new GatewayProcess();
+        var process = new GatewayProcess(new LiveSettings(settings));
         process.resources.closeIfFails(() -> process.open(settings, data, tuning));
         return process;
     }
@@ -111,7 +121,6 @@ public final class GatewayProcess implements AutoCloseable {
         // The fault is then this build's and not one folder's, so no other bank is opened either.
         for (HostedBank bank : settings.banks()) FolderLock.requireNotNewer(data.resolve(bank.bank()));
         var configs = new LinkedHashMap<HostedBank, GatewayConfig>();
-        Map<Grant, Token> tokens = readTokens(settings);
         var saltKeys = new HashMap<HostedBank, SaltKeys>();
         var backups = new BackupSettings(resources.add(backupStoreOf(settings, data)), settings.backupInterval());
         Function<HostedBank, GatewayConfig> configuring =
@@ -123,22 +132,25 @@ public final class GatewayProcess implements AutoCloseable {
         DirectoryFile directory = orRefuse(
                 () -> DirectoryFile.open(settings.genesis().resolveSibling(Directory.NAME), data, known.roster()));
         var metrics = new Metrics(data);
-        var banks = new HashMap<Token, String>();
-        for (HostedBank bank : settings.banks())
-            bank.grants().forEach(grant -> banks.put(tokens.get(grant), bank.bank()));
-        var api = new Api(settings.http().isLoopback(), metrics, banks);
+        var floors = resources.add(new FloorWatch(metrics, genesis.decimals(), this::gatewayIfOpen));
+        floors.watch(settings.floors());
+        var api = new Api(settings.http().isLoopback(), metrics, live.holders());
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
+        resources.add(live.watch(api, http.tls(), metrics, changed -> floors.watch(changed.floors())));
         var revival = resources.add(new Revival(configs.size()));
         var _ = revival.allStopped().thenAccept(failure::complete);
         leaving = () -> leave(api, http, host);
 
         class Opener {
-            Map<Token, Caller> open(HostedBank bank, GatewayConfig config) {
+            Tenant open(HostedBank bank, GatewayConfig config) {
                 HostedGateway hosted = host.open(config);
-                if (tenants.containsKey(bank.bank())) metrics.forget("bank", bank.bank());
+                if (tenants.containsKey(bank.bank())) {
+                    metrics.forget("bank", bank.bank());
+                    floors.showAll();
+                }
                 var tenant = new Tenant(
                         bank.bank(),
                         hosted,
@@ -148,20 +160,18 @@ public final class GatewayProcess implements AutoCloseable {
                         settings.iso(),
                         requireNonNull(saltKeys.get(bank)),
                         metrics);
-                var own = new LinkedHashMap<Token, Caller>();
-                for (Grant grant : bank.grants()) own.put(requireNonNull(tokens.get(grant)), new Caller(tenant, grant));
                 tenants.put(tenant.name(), tenant);
-                api.serve(own);
+                api.serve(tenant);
                 var _ = hosted.failure()
                         .thenAccept(cause -> revival.stopped(bank.bank(), cause, () -> {
                             hosted.close();
                             // Its keys may have been changed since.
                             open(bank, configuring.apply(bank));
                         }));
-                return own;
+                return tenant;
             }
         }
-        var opening = new LinkedHashMap<HostedBank, Future<Map<Token, Caller>>>();
+        var opening = new LinkedHashMap<HostedBank, Future<Tenant>>();
         try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE);
                 var restorers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
             configs.forEach((bank, config) -> {
@@ -169,11 +179,11 @@ public final class GatewayProcess implements AutoCloseable {
                 opening.put(bank, queue.submit(() -> new Opener().open(bank, config)));
             });
         }
-        var byToken = new LinkedHashMap<Token, Caller>();
+        var payers = new ArrayList<Caller>();
         requireAny(opening.sequencedValues());
         opening.forEach((bank, attempt) -> {
             if (attempt.state() == Future.State.SUCCESS) {
-                byToken.putAll(attempt.resultNow());
+                payers.add(new Caller(attempt.resultNow(), Grant.payments(bank.tokenFile())));
                 return;
             }
             Throwable cause = attempt.exceptionNow();
@@ -182,10 +192,7 @@ public final class GatewayProcess implements AutoCloseable {
             revival.stopped(bank.bank(), cause, () -> new Opener().open(bank, configuring.apply(bank)));
         });
         names = settings.banks().stream().map(HostedBank::bank).toList();
-        rehearsal = byToken.values().stream()
-                .filter(caller -> caller.grant().scopes().contains(Scope.PAY))
-                .findFirst()
-                .map(payer -> new Rehearsal(threads, payer));
+        rehearsal = payers.stream().findFirst().map(payer -> new Rehearsal(threads, payer));
         LOG.log(Level.INFO, "serving " + names + " on " + settings.http().listen());
     }
 
@@ -197,18 +204,9 @@ public final class GatewayProcess implements AutoCloseable {
         return store;
     }
 
-    private static Map<Grant, Token> readTokens(GatewaySettings settings) {
-        var tokens = new HashMap<Grant, Token>();
-        for (HostedBank bank : settings.banks()) {
-            for (Grant grant : bank.grants()) {
-                Token token = Token.read(grant.file());
-                if (tokens.containsValue(token)) {
-                    throw new StartupException("shared_token", grant.file() + " holds a token that is listed already");
-                }
-                tokens.put(grant, token);
-            }
-        }
-        return tokens;
+    private @Nullable Gateway gatewayIfOpen(String bank) {
+        Tenant tenant = tenants.get(bank);
+        return tenant == null ? null : tenant.gateway();
     }
 
     private static void requireAny(SequencedCollection<? extends Future<?>> finished) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import meridian.client.store.BackupSettings;
 import meridian.gateway.access.Grant;
 import meridian.gateway.iso.IsoSettings;
+import meridian.gateway.liquidity.AccountFloor;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Roster;
@@ -33,7 +34,8 @@ public record GatewaySettings(
         Duration batchTick,
         @Nullable StoreSettings backupStore,
         Duration backupInterval,
-        IsoSettings iso) {
+        IsoSettings iso,
+        List<AccountFloor> floors) {
     public static final String FORMAT = "meridian-gateway/2";
 
     /// It had no `tokens`, and is read as it is.
@@ -131,6 +133,11 @@ public record GatewaySettings(
         MalformedException.require(!banks.isEmpty(), "'banks' is empty");
         MalformedException.require(
                 banks.stream().map(HostedBank::bank).distinct().count() == banks.size(), "a bank is listed twice");
+        for (AccountFloor floor : floors) {
+            MalformedException.require(
+                    banks.stream().anyMatch(each -> each.bank().equals(floor.bank())),
+                    "'" + AccountFloor.FIELD + "' has an account of " + floor.bank() + ", which is not in 'banks'");
+        }
         for (String owner : iso.defaultAccounts().keySet()) {
             MalformedException.require(
                     banks.stream().anyMatch(each -> each.bank().equals(owner)),
@@ -141,11 +148,24 @@ public record GatewaySettings(
     /// With the default backups.
     public GatewaySettings(
             String name, Path genesis, Path data, HttpSettings http, List<HostedBank> banks, Duration batchTick) {
-        this(name, genesis, data, http, banks, batchTick, null, BackupSettings.DEFAULT_INTERVAL, IsoSettings.DEFAULT);
+        this(
+                name,
+                genesis,
+                data,
+                http,
+                banks,
+                batchTick,
+                null,
+                BackupSettings.DEFAULT_INTERVAL,
+                IsoSettings.DEFAULT,
+                List.of());
     }
 
     public GatewaySettings withBanks(List<HostedBank> others) {
-        return new GatewaySettings(name, genesis, data, http, others, batchTick, backupStore, backupInterval, iso);
+        var kept = floors.stream()
+                .filter(floor -> others.stream().anyMatch(each -> each.bank().equals(floor.bank())));
+        return new GatewaySettings(
+                name, genesis, data, http, others, batchTick, backupStore, backupInterval, iso, kept.toList());
     }
 
     /// Every path in the result is absolute.
@@ -165,6 +185,7 @@ public record GatewaySettings(
                 "batch_tick_ms",
                 "backup_store",
                 "backup_interval_s",
+                AccountFloor.FIELD,
                 IsoSettings.INSTANT_LIMIT,
                 IsoSettings.STAMP_ZONE,
                 IsoSettings.DEFAULT_ACCOUNTS);
@@ -180,7 +201,8 @@ public record GatewaySettings(
                 json.has("backup_interval_s")
                         ? Duration.ofSeconds(Json.integer(json, "backup_interval_s", 1, MAX_BACKUP_SECONDS))
                         : BackupSettings.DEFAULT_INTERVAL,
-                IsoSettings.fromJson(json));
+                IsoSettings.fromJson(json),
+                AccountFloor.listedIn(json));
     }
 
     /// Writes the paths as they are, so relative ones must start from the folder that the file will be in.
@@ -198,6 +220,7 @@ public record GatewaySettings(
             json.put("backup_interval_s", backupInterval.toSeconds());
         }
         iso.addTo(json);
+        floors.forEach(floor -> floor.addTo(json));
         return Json.toBytes(json);
     }
 }

@@ -39,8 +39,11 @@ import meridian.replica.restart.Abstention;
 import meridian.replica.seat.OrderingSettings;
 import meridian.server.http.HttpLimits;
 import meridian.server.http.HttpServer;
+import meridian.server.http.ServerTls;
+import meridian.server.metrics.CredentialMetrics;
 import meridian.server.metrics.Liveness;
 import meridian.server.metrics.Metrics;
+import meridian.server.process.Chore;
 import meridian.server.process.Resources;
 import meridian.server.process.SettingsFile;
 import meridian.transport.io.Addresses;
@@ -58,6 +61,7 @@ public final class NodeProcess implements AutoCloseable {
     private static final HttpLimits LIMITS = new HttpLimits(4 << 20, 16 << 20, 256, 60_000);
 
     private static final Duration LAST_CALLS = Duration.ofSeconds(1);
+    private static final Duration RELOAD_PAUSE = Duration.ofSeconds(1);
 
     /// Their tasks wait for an object store, or grow with the history, so a long one is no sign of a fault.
     private static final Set<String> UNHURRIED_LOOPS =
@@ -137,6 +141,11 @@ public final class NodeProcess implements AutoCloseable {
         var http =
                 resources.add(new HttpServer(resources.add(new IoThreads("http", 1)), settings.http(), LIMITS, routes));
         votes = () -> replica.orderingReport().term() != null;
+        var credentials = new CredentialMetrics(series, http.tls(), "token");
+        resources.add(new Chore("reload", () -> {
+            credentials.update(access.reload(routes) + (reloads(http.tls()) ? 0 : 1));
+            return RELOAD_PAUSE;
+        }));
         leaving = () -> {
             var free = new CompletableFuture<Void>();
             replica.leave(() -> free.complete(null));
@@ -146,6 +155,11 @@ public final class NodeProcess implements AutoCloseable {
                 Level.INFO,
                 "listening on " + listenAddress() + ", with HTTP on "
                         + settings.http().listen());
+    }
+
+    private boolean reloads(@Nullable ServerTls tls) {
+        var files = settings.http().tls();
+        return tls == null || files == null || tls.follow(files) == null;
     }
 
     private static Map<String, Duration> stills(ThreadPlatform platform) {

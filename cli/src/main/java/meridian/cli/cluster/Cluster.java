@@ -53,7 +53,9 @@ public record Cluster(Path dir, ClusterFile file) {
                 throw new CommandFailure(path + " has version " + file.version() + ", and this release reads version "
                         + ClusterFile.VERSION);
             }
-            return new Cluster(dir.toRealPath(), file.withEach(entry -> OwnSettings.located(dir, entry)));
+            return new Cluster(
+                    dir.toRealPath(),
+                    file.withEach(entry -> OwnSettings.located(dir, OwnSettings.withPresentToken(dir, file, entry))));
         } catch (JacksonException e) {
             throw new CommandFailure(path + " is damaged: " + e.getOriginalMessage(), e);
         }

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import meridian.cli.Causes;
@@ -177,7 +178,8 @@ public final class ClusterHttp implements AutoCloseable {
             var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             trust.init(anchors);
             var context = SSLContext.getInstance("TLS");
-            context.init(null, OwnTls.beside(trust.getTrustManagers(), cluster), null);
+            context.init(
+                    new KeyManager[] {new OwnKeys(cluster)}, OwnTls.beside(trust.getTrustManagers(), cluster), null);
             return context;
         } catch (GeneralSecurityException e) {
             throw new CommandFailure(

@@ -10,6 +10,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.server.http.HttpSettings;
 import meridian.server.process.SettingsFile;
+import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +27,19 @@ final class OwnSettings {
                 .filter(http -> http.tls() != null)
                 .map(http -> entry.withUrl("https://" + reachable(http.listen())))
                 .orElse(entry);
+    }
+
+    /// The entry with the token that its file holds now, if this folder runs the process.
+    static Entry withPresentToken(Path dir, ClusterFile cluster, Entry entry) {
+        if (!entry.host().equals(cluster.thisHost())) return entry;
+        boolean isNode = cluster.nodes().stream().anyMatch(node -> node.name().equals(entry.name()));
+        Path folder = isNode ? dir.resolve(entry.name()) : dir.resolve(Cluster.BANKS, entry.bank());
+        try {
+            String token = SecretFiles.read(folder.resolve("token"));
+            return token.matches("\\p{Print}+") ? entry.withToken(token) : entry;
+        } catch (StartupException _) {
+            return entry;
+        }
     }
 
     private static Address reachable(Address listen) {

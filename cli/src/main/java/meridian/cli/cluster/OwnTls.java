@@ -16,23 +16,28 @@ import meridian.transport.process.StartupException;
 
 /// Trusts the very certificates that this folder's processes serve, whichever host they are made out to.
 final class OwnTls extends X509ExtendedTrustManager {
-    private final Set<Bytes> own;
+    private final Cluster cluster;
     private final X509ExtendedTrustManager others;
+    private volatile Set<Bytes> own = Set.of();
 
-    private OwnTls(Set<Bytes> own, X509ExtendedTrustManager others) {
-        this.own = own;
+    private OwnTls(Cluster cluster, X509ExtendedTrustManager others) {
+        this.cluster = cluster;
         this.others = others;
     }
 
-    /// A process serves what its settings named when it started, and the next start may come during this command.
     static TrustManager[] beside(TrustManager[] others, Cluster cluster) {
+        return new TrustManager[] {new OwnTls(cluster, (X509ExtendedTrustManager) others[0])};
+    }
+
+    /// A process serves the last certificate that it could use, and may take up its file's at any moment.
+    private Set<Bytes> served() {
         var own = new HashSet<Bytes>();
         for (Entry process : cluster.processes()) {
             if (!process.url().startsWith("https:")) continue;
             add(own, () -> Files.readAllBytes(cluster.listeningFileOf(process)));
             OwnSettings.httpOf(cluster.settingsOf(process)).ifPresent(http -> add(own, http::certificate));
         }
-        return new TrustManager[] {new OwnTls(own, (X509ExtendedTrustManager) others[0])};
+        return own;
     }
 
     private interface Source {
@@ -48,7 +53,9 @@ final class OwnTls extends X509ExtendedTrustManager {
     }
 
     private boolean isOwn(X509Certificate[] chain) throws CertificateException {
-        return own.contains(new Bytes(chain[0].getEncoded()));
+        var shown = new Bytes(chain[0].getEncoded());
+        if (!own.contains(shown)) own = served();
+        return own.contains(shown);
     }
 
     @Override

@@ -10,8 +10,11 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
+import meridian.gateway.access.Holder;
 import meridian.gateway.access.Scope;
 import meridian.gateway.json.Invalid;
 import meridian.server.http.Audit;
@@ -23,6 +26,7 @@ import meridian.server.http.Routes.Handler;
 import meridian.server.http.Token;
 import meridian.server.http.Work;
 import meridian.server.metrics.Metrics;
+import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
 /// Every route of the gateway, and the check of the token and its scopes that comes before each.
@@ -45,16 +49,17 @@ public final class Api {
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Routes routes;
-    private final Map<Token, String> banks;
-    private final Map<Token, Caller> callers = new ConcurrentHashMap<>();
+    private final List<String> banks;
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
     private final Map<String, String> whyNotOpen = new ConcurrentHashMap<>();
+    private volatile Map<Token, Holder> holders;
+    private volatile Function<String, List<StartupException>> reload = _ -> List.of();
     private volatile boolean isStopping;
 
-    /// `loopback` says whether only this machine can call. `banks` names each token's bank, to whose share of the
+    /// `loopback` says whether only this machine can call. `holders` names each token's bank, to whose share of the
     /// server its requests are charged.
-    public Api(boolean loopback, Metrics metrics, Map<Token, String> banks) {
-        this(banks);
+    public Api(boolean loopback, Metrics metrics, Map<Token, Holder> holders) {
+        this(holders);
         TransferRoutes.addTo(this);
         AccountRoutes.addTo(this);
         LedgerRoutes.addTo(this);
@@ -67,26 +72,48 @@ public final class Api {
         OperatorRoutes.addTo(this, loopback, metrics);
     }
 
-    private Api(Map<Token, String> banks) {
-        this.banks = Map.copyOf(banks);
-        routes = new Routes(banks);
+    private Api(Map<Token, Holder> holders) {
+        this.holders = holders;
+        banks = holders.values().stream().map(Holder::bank).distinct().sorted().toList();
+        routes = new Routes(banksOf(holders));
+    }
+
+    private static Map<Token, String> banksOf(Map<Token, Holder> holders) {
+        return holders.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, each -> each.getValue().bank()));
+    }
+
+    /// From now on these tokens are taken, and no others.
+    public void admit(Map<Token, Holder> others) {
+        routes.charge(banksOf(others));
+        holders = others;
+    }
+
+    /// `reloading` takes up the tokens and TLS files at once, and returns the refusals that concern a bank.
+    public void reloadWith(Function<String, List<StartupException>> reloading) {
+        reload = reloading;
+    }
+
+    List<StartupException> reloadFor(String bank) {
+        return reload.apply(bank);
     }
 
     /// For a [Rehearsal]: one route, which submits nothing.
     static Api rehearsing(Token token, Caller caller) {
-        var api = new Api(Map.of(token, caller.tenant().name()));
+        var api = new Api(Map.of(token, new Holder(caller.tenant().name(), caller.grant())));
         api.add("POST", "/v1/transfers", List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes::rehearse);
-        api.serve(Map.of(token, caller));
+        api.serve(caller.tenant());
         return api;
     }
 
     /// For [EmbeddedRoutes].
     static Api embedded(Token token, Caller caller) {
-        var api = new Api(Map.of(token, caller.tenant().name()));
+        var api = new Api(Map.of(token, new Holder(caller.tenant().name(), caller.grant())));
         MessageRoutes.addTo(api);
         FeedRoutes.addTo(api);
         LedgerRoutes.addTo(api);
-        api.serve(Map.of(token, caller));
+        api.serve(caller.tenant());
         return api;
     }
 
@@ -109,9 +136,8 @@ public final class Api {
     }
 
     /// Until this is called for a bank, its callers are told that the gateway is starting. Any thread may call it.
-    public void serve(Map<Token, Caller> byToken) {
-        callers.putAll(byToken);
-        byToken.values().forEach(caller -> tenants.put(caller.tenant().name(), caller.tenant()));
+    public void serve(Tenant tenant) {
+        tenants.put(tenant.name(), tenant);
     }
 
     /// Until the bank is served, anyone who asks about it is told this code.
@@ -198,10 +224,9 @@ public final class Api {
 
     Caller authorize(Request request, List<Scope> anyOf) {
         Token token = Token.shownBy(request);
-        String bank = token == null ? null : banks.get(token);
-        if (bank == null) throw Token.unauthorized();
-        Caller caller = callers.get(token);
-        if (caller == null) throw notOpen(bank);
+        Holder holder = token == null ? null : holders.get(token);
+        if (holder == null) throw Token.unauthorized();
+        var caller = new Caller(tenant(holder.bank()), holder.grant());
         for (Scope scope : anyOf) {
             if (caller.may(scope)) return caller;
         }
@@ -210,7 +235,7 @@ public final class Api {
     }
 
     List<String> banks() {
-        return banks.values().stream().distinct().sorted().toList();
+        return banks;
     }
 
     /// One of [#banks].

@@ -44,7 +44,7 @@ final class ContinuityRoutes {
     static void addTo(Api api) {
         api.add("POST", "/v1/takeover", Set.of("timeout_ms"), ContinuityRoutes::takeOver);
 
-        api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), ContinuityRoutes::reload);
+        api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), call -> reload(api, call));
         api.add("POST", "/v1/acts", List.of(Scope.OPERATE), Set.of("timeout_ms"), ContinuityRoutes::enact);
         api.add("POST", "/v1/snapshot", Set.of(), ContinuityRoutes::snapshot);
     }
@@ -73,9 +73,12 @@ final class ContinuityRoutes {
     }
 
     /// The files are those that the settings named at the start, so the caller is told what was in them.
-    private static CompletionStage<Response> reload(Call call) {
-        return call.answer(reloadKeys(call), now -> {
+    private static CompletionStage<Response> reload(Api api, Call call) {
+        var refusals = supplyAsync(() -> api.reloadFor(call.tenant().name()), MAY_BLOCK);
+        return call.answer(reloadKeys(call).thenCombine(refusals, (keys, _) -> keys), now -> {
             ObjectNode json = OperatorRoutes.statusOf(call.tenant(), now.status);
+            var refused = json.putArray("not_reloaded");
+            refusals.resultNow().forEach(refusal -> refused.add(refusal.getMessage()));
             json.put("payment_key", now.keys.payment.key().toString());
             return Response.json(
                     200, json.put("gateway_key", now.keys.gateway.key().toString()));

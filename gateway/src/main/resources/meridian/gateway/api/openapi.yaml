@@ -913,6 +913,10 @@ components:
         bank: { type: string }
         payment_key: { type: string, description: The public key now in use. Only in the answer to a reload of the keys. }
         gateway_key: { type: string, description: The same for the gateway key. }
+        not_reloaded:
+          type: array
+          items: { type: string }
+          description: Why each changed token, TLS file or setting was not taken up. Only in that answer too.
         state: { type: string, enum: [opening, writing, spare, superseded, halted, stopped] }
         quorum: { type: boolean, description: Whether a new certificate arrived recently enough to accept writes. }
         can_pay: { type: boolean }

@@ -1,17 +1,20 @@
 package meridian.node.http;
 
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.server.http.Audit;
 import meridian.server.http.HttpError;
 import meridian.server.http.HttpSettings;
 import meridian.server.http.Request;
+import meridian.server.http.Routes;
 import meridian.server.http.Routes.Guard;
 import meridian.server.http.Routes.Handler;
 import meridian.server.http.Token;
+import meridian.server.http.TokenFiles;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +26,20 @@ public final class Access {
     private static final String READER = "read";
 
     private final boolean loopback;
-    private final @Nullable Token token;
-    private final @Nullable Token readToken;
+    private final @Nullable Path tokenFile;
+    private final List<Path> files;
+    private final TokenFiles tokens;
+    private volatile Map<Token, String> parties;
 
     /// Refuses to go off loopback without a token, and TLS files that cannot serve.
     public Access(HttpSettings http, @Nullable Path tokenFile, @Nullable Path readTokenFile) {
         loopback = http.isLoopback();
-        token = tokenFile == null ? null : Token.read(tokenFile);
-        readToken = readTokenFile == null ? null : Token.read(readTokenFile);
-        if (readToken != null && readToken.equals(token)) {
-            throw new StartupException("shared_token", readTokenFile + " holds a token that is listed already");
-        }
-        if (!loopback && token == null) {
+        this.tokenFile = tokenFile;
+        files = Stream.concat(Stream.ofNullable(tokenFile), Stream.ofNullable(readTokenFile))
+                .toList();
+        tokens = new TokenFiles(files);
+        parties = holders();
+        if (!loopback && tokenFile == null) {
             throw new StartupException("token_required", http.listen() + " is not loopback, so it needs a token_file");
         }
         http.check();
@@ -42,10 +47,20 @@ public final class Access {
 
     /// Whom each token's requests are charged to.
     Map<Token, String> parties() {
-        var parties = new HashMap<Token, String>();
-        if (token != null) parties.put(token, OPERATOR);
-        if (readToken != null) parties.put(readToken, READER);
         return parties;
+    }
+
+    private Map<Token, String> holders() {
+        return tokens.holders(file -> file.equals(tokenFile) ? OPERATOR : READER);
+    }
+
+    /// Takes up the tokens that have changed, and returns how many files admit nobody. For one thread.
+    public int reload(Routes routes) {
+        if (tokens.follow(files)) {
+            parties = holders();
+            routes.charge(parties);
+        }
+        return tokens.refusals().size();
     }
 
     /// For what shows no account data. On loopback it needs no token. Such a call has no parameters.
@@ -66,7 +81,7 @@ public final class Access {
                 throw new HttpError(
                         403, "missing_scope", "the read token admits to status, metrics and evidence alone");
             }
-            return admitted(logged, token == null ? isLocal(request) && !isFromPage(request) : hasToken(request));
+            return admitted(logged, tokenFile == null ? isLocal(request) && !isFromPage(request) : hasToken(request));
         };
     }
 
@@ -81,11 +96,16 @@ public final class Access {
     }
 
     private boolean hasReadToken(Request request) {
-        return readToken != null && readToken.equals(Token.shownBy(request));
+        return READER.equals(holderOf(request));
     }
 
     private boolean hasToken(Request request) {
-        return token != null && token.equals(Token.shownBy(request));
+        return OPERATOR.equals(holderOf(request));
+    }
+
+    private @Nullable String holderOf(Request request) {
+        Token shown = Token.shownBy(request);
+        return shown == null ? null : parties.get(shown);
     }
 
     private static Handler admitted(Handler handler, boolean allowed) throws HttpError {

@@ -6,7 +6,6 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import meridian.transport.io.Addresses;
 import meridian.transport.io.IoThreads;
 import meridian.transport.process.StartupException;
@@ -27,7 +27,7 @@ public final class HttpServer implements AutoCloseable {
     private final HttpLimits limits;
     private final Shares shares;
     private final Lobby lobby;
-    private final @Nullable SslContext ssl;
+    private final @Nullable ServerTls tls;
 
     /// Anyone can ask for a handshake, so their arithmetic stays off the threads that serve payments.
     private final Executor handshakes;
@@ -53,7 +53,7 @@ public final class HttpServer implements AutoCloseable {
             HttpLimits limits,
             Routes routes,
             long openFiles) {
-        this.ssl = identity == null ? null : identity.context();
+        this.tls = identity == null ? null : new ServerTls(identity);
         this.routes = routes;
         this.limits = limits;
         this.shares = new Shares(limits, routes.parties(), openFiles);
@@ -76,15 +76,24 @@ public final class HttpServer implements AutoCloseable {
         return listener.localAddress();
     }
 
+    public @Nullable ServerTls tls() {
+        return tls;
+    }
+
     private void accept(Channel channel) {
         connections.add(channel);
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        if (ssl != null) channel.pipeline().addLast(new HalfClosingTls(ssl.newEngine(channel.alloc()), handshakes));
+        CallerCertificate certificate = null;
+        if (tls != null) {
+            SSLEngine engine = tls.newEngine(channel.alloc());
+            channel.pipeline().addLast(new HalfClosingTls(engine, handshakes));
+            certificate = new CallerCertificate(tls, engine);
+        }
         var decoder = new PausingDecoder();
         channel.config().setRecvByteBufAllocator(decoder.readSizes());
         channel.pipeline()
                 .addLast(new HttpResponseEncoder(), decoder)
-                .addLast(new RequestReader(routes, limits, shares, lobby, channel, decoder));
+                .addLast(new RequestReader(routes, limits, shares, lobby, channel, decoder, certificate));
         Drain begun = drain;
         if (begun != null) begun.end(channel);
     }

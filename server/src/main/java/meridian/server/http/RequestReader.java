@@ -44,6 +44,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private final HttpLimits limits;
     private final Shares shares;
     private final Lobby lobby;
+    private final @Nullable CallerCertificate certificate;
     private final Channel channel;
     private final PausingDecoder decoder;
     private final ResponseWriter responses;
@@ -74,7 +75,14 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private boolean isDraining;
 
     RequestReader(
-            Routes routes, HttpLimits limits, Shares shares, Lobby lobby, Channel channel, PausingDecoder decoder) {
+            Routes routes,
+            HttpLimits limits,
+            Shares shares,
+            Lobby lobby,
+            Channel channel,
+            PausingDecoder decoder,
+            @Nullable CallerCertificate certificate) {
+        this.certificate = certificate;
         this.routes = routes;
         this.limits = limits;
         this.shares = shares;
@@ -170,7 +178,13 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         // A caller that waits for "100 Continue" and is refused may or may not send its body.
         if (!awaitsContinue) manner = asked;
         var request = new Request(head, channel.eventLoop());
-        party = shares.of(routes.partyOf(request));
+        String named = routes.partyOf(request);
+        if (certificate != null) {
+            // A token without a certificate must not use up its party's share.
+            party = shares.of(null);
+            certificate.require(request, named);
+        }
+        party = shares.of(named);
         boolean isKnown = shares.isKnown(party);
         boolean isFirst = isKnown && owners.isEmpty();
         if (isFirst) takeConnection();

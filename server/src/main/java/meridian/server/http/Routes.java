@@ -63,11 +63,16 @@ public final class Routes {
 
     private final List<Route> routes = new ArrayList<>();
 
-    private final Map<Token, String> parties;
+    private volatile Map<Token, String> parties;
 
     /// `parties` names whom each token's requests are charged to. It admits nobody: that is for each route's guard.
     public Routes(Map<Token, String> parties) {
         this.parties = Map.copyOf(parties);
+    }
+
+    /// Replaces the tokens, from any thread. Their parties must be among the first ones.
+    public void charge(Map<Token, String> others) {
+        parties = Map.copyOf(others);
     }
 
     /// Adds a GET route that anyone may call, and that has no parameters.

@@ -1,11 +1,14 @@
 package meridian.server.http;
 
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;
+import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
@@ -15,6 +18,7 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 import meridian.transport.io.Tls;
 import meridian.transport.process.StartupException;
+import org.jspecify.annotations.Nullable;
 
 /// A certificate chain and a key that are known to fit each other. TLS itself would find out only at each handshake,
 /// when the process has long started and taken its banks over.
@@ -24,6 +28,7 @@ final class ServerIdentity {
     private final HttpSettings.Tls files;
     private final List<X509Certificate> chain;
     private final PrivateKey key;
+    private final @Nullable CallerTrust callers;
 
     /// Reads and checks the files.
     ///
@@ -42,6 +47,39 @@ final class ServerIdentity {
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(e);
         }
+        Path authorities = files.clientCa();
+        try {
+            callers = authorities == null ? null : new CallerTrust(chain.getFirst(), PemFiles.chain(authorities));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new StartupException("bad_tls_files", "cannot use " + authorities + " as client_ca: " + e);
+        }
+    }
+
+    List<X509Certificate> chain() {
+        return chain;
+    }
+
+    /// In DER.
+    byte[] certificate() {
+        try {
+            return chain.getFirst().getEncoded();
+        } catch (GeneralSecurityException e) {
+            throw unusable(e);
+        }
+    }
+
+    KeyStore.PrivateKeyEntry entry() {
+        return new KeyStore.PrivateKeyEntry(key, chain.toArray(X509Certificate[]::new));
+    }
+
+    /// Null if callers need no certificate.
+    @Nullable
+    CallerTrust callers() {
+        return callers;
+    }
+
+    List<X509Certificate> authorities() {
+        return callers == null ? List.of() : List.of(callers.getAcceptedIssuers());
     }
 
     /// The kinds of key that the TLS library can serve with.
@@ -58,8 +96,9 @@ final class ServerIdentity {
     /// The JDK's engine can still write after the caller's `close_notify`. Netty's own cannot.
     SslContext context() {
         try {
-            return SslContextBuilder.forServer(key, chain)
-                    .sslProvider(SslProvider.JDK)
+            var builder = SslContextBuilder.forServer(key, chain);
+            if (callers != null) builder.trustManager(callers).clientAuth(ClientAuth.OPTIONAL);
+            return builder.sslProvider(SslProvider.JDK)
                     .protocols("TLSv1.3", "TLSv1.2")
                     .keyStoreType(Tls.KEY_STORE_TYPE)
                     .build();

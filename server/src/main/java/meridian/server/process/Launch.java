@@ -30,7 +30,7 @@ public record Launch(Path settings, @Nullable Path data) {
 
     /// Creates the file that `-Dmeridian.listening` names, for a launcher that waits. It holds the certificate that
     /// the process serves, since the file that the settings name may be renewed while it runs.
-    private static void announceListening(byte[] certificate) {
+    public static void announceListening(byte[] certificate) {
         String file = System.getProperty("meridian.listening");
         try {
             if (file != null) Files.write(Path.of(file), certificate);

@@ -132,7 +132,7 @@ class ServerIdentityTest {
         return new HttpSettings(FreePorts.next(), new HttpSettings.Tls(dir.resolve("pem"), dir.resolve("key")));
     }
 
-    private static String pem(String type, byte[] content) {
+    static String pem(String type, byte[] content) {
         return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
                 .formatted(type, Base64.getMimeEncoder().encodeToString(content), type);
     }

@@ -199,6 +199,12 @@ class NodeApiTest {
 
     @Test
     void everyAlertUsesMetricsThatExistAndHasARunbookEntry() throws Exception {
+        ledger.editGateway(settings -> settings.putObject("floors").put("B01-1", "1.00"));
+        SmallLedger.await(
+                "it has the floor",
+                () -> ledger.call(SmallLedger.GATEWAY, null, "/metrics", null)
+                        .text()
+                        .contains("meridian_account_age"));
         String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yml"));
         String runbook = Files.readString(Path.of("../docs/monitoring.md"));
         String published = ledger.asOperator("core-1", "/metrics").text()

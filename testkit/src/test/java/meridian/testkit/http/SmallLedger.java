@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import meridian.client.ClientSettings;
 import meridian.client.core.Gateway;
 import meridian.gateway.GatewayProcess;
@@ -35,6 +36,7 @@ import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.SignedDescription;
+import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
@@ -48,6 +50,7 @@ import meridian.transport.process.KeyFile;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Four core nodes, a watcher and a gateway for `B01` to `B03`, in this JVM but on real sockets and disks. Each bank
 /// has the accounts 1 to 100, with 1,000.00 each.
@@ -175,6 +178,13 @@ final class SmallLedger implements AutoCloseable {
 
     Path settingsOf(String process) {
         return dir.resolve(process + ".json");
+    }
+
+    void editGateway(Consumer<ObjectNode> change) throws IOException {
+        ObjectNode settings =
+                Json.parse(Files.readAllBytes(settingsOf(GATEWAY))).asObject();
+        change.accept(settings);
+        Files.write(settingsOf(GATEWAY), Json.toBytes(settings));
     }
 
     String url(String process) {

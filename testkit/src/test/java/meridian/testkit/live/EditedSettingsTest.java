@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import meridian.cli.layout.HttpCertificate;
 import meridian.protocol.json.Json;
+import meridian.server.http.Token;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +53,7 @@ class EditedSettingsTest {
     }
 
     @Test
-    void aGatewayIsTrustedWhileItsRenewedCertificateWaitsForARestart() throws Exception {
+    void commandsFollowARenewedCertificateAReplacedTokenAndADemandForCertificates() throws Exception {
         Path certificate = dir.resolve("http.pem");
         Path key = dir.resolve("http.key");
         HttpCertificate.create(List.of("bank.example"), certificate, key);
@@ -67,6 +68,16 @@ class EditedSettingsTest {
 
         Files.delete(key);
         HttpCertificate.create(List.of("bank.example"), certificate, key);
+        cluster.run(PAY).succeeded();
+
+        Path authority = dir.resolve("ca.pem");
+        HttpCertificate.create(List.of("authority.example"), authority, dir.resolve("ca.key"));
+        Path token = cluster.files().tokenFileOf("B01");
+        Files.delete(token);
+        Token.create(token);
+        edit(GATEWAY, settings -> settings.withObjectProperty("http").put("client_ca", authority.toString()));
+        Path log = cluster.files().logOf(cluster.files().process(GATEWAY));
+        LiveCluster.eventually("it is taken up", () -> Files.readString(log).contains(authority.toString()));
         cluster.run(PAY).succeeded();
     }
 

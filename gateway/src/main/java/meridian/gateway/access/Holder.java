@@ -1,0 +1,4 @@
+package meridian.gateway.access;
+
+/// Whom a token stands for.
+public record Holder(String bank, Grant grant) {}
