@@ -26,6 +26,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
+import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,8 @@ public sealed interface ConsensusMessage extends Message {
             .with(16, Holding.class, in -> new Holding(in.list(Roster.MAX_BANKS, Reader::u64)))
             .with(17, Beat.class, _ -> new Beat())
             .with(18, EarlyCertified.class, in -> new EarlyCertified(Certificate.readOutcome(in)))
-            .with(19, Urge.class, in -> new Urge(in.u64(), in.u64(), in.u8()));
+            .with(19, Urge.class, in -> new Urge(in.u64(), in.u64(), in.u8()))
+            .with(22, HoldingChanges.class, HoldingChanges::read);
 
     @Override
     default Lane lane() {
@@ -346,6 +348,25 @@ public sealed interface ConsensusMessage extends Message {
         @Override
         public void write(Writer out) {
             out.list(sequences, Writer::u64);
+        }
+    }
+
+    /// The entries of a [Holding] that have changed since the sender's last word.
+    record HoldingChanges(List<OfBank> banks) implements ConsensusMessage {
+        public record OfBank(int bank, long sequence) implements Writable {
+            @Override
+            public void write(Writer out) {
+                out.u16(bank).u64(sequence);
+            }
+        }
+
+        static HoldingChanges read(Reader in) {
+            return new HoldingChanges(in.list(Roster.MAX_BANKS, each -> new OfBank(each.u16(), each.u64())));
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.list(banks);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.message.ConsensusMessage.HoldingChanges;
 
 /// How far each member says that it holds each bank's chain. A leader can then wait for a late batch exactly as long as
 /// a quorum does.
@@ -20,7 +21,15 @@ public final class Holdings {
     }
 
     public void heard(int seat, List<Long> sequences) {
-        bySeat.set(seat, sequences);
+        bySeat.set(seat, new ArrayList<>(sequences));
+    }
+
+    /// It counts only for the banks of the member's last whole list.
+    public void heard(int seat, HoldingChanges changes) {
+        List<Long> sequences = bySeat.get(seat);
+        for (HoldingChanges.OfBank moved : changes.banks()) {
+            if (moved.bank() < sequences.size()) sequences.set(moved.bank(), moved.sequence());
+        }
     }
 
     /// Whether the member has said that it holds a batch at this one's position.

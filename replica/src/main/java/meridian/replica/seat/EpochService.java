@@ -18,6 +18,7 @@ import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Holding;
+import meridian.protocol.message.ConsensusMessage.HoldingChanges;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
@@ -30,6 +31,7 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Vote;
+import meridian.replica.availability.HoldingNews;
 import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
 import meridian.replica.consensus.Link;
@@ -111,7 +113,8 @@ final class EpochService {
         watch = new LeaderWatch(
                 seat, node, consensus, tree, heartbeats, standing.membership().hasNewForms());
         proposer = new Proposer(seat, node, consensus, tree, pace, watch);
-        fetcher = new Fetcher(seat, node, consensus, tree, heartbeats::isGone);
+        var news = new HoldingNews(node.timing(), standing.membership().hasNewForms());
+        fetcher = new Fetcher(seat, node, consensus, tree, heartbeats::isGone, news);
         certifier = new Certifier(
                 seat, guard, standing.height(), node.timing().nanos(Span.RESEND_INTERVAL), this::gathered);
         advancing = new Coalesced(seat, this::advanceNow);
@@ -178,7 +181,8 @@ final class EpochService {
                 consensus.receive(member, heartbeat, arrivedNanos);
                 certifier.remind(member, heartbeat);
             }
-            case Holding holding -> proposer.holds(member, holding);
+            case Holding holding -> proposer.holdings().heard(member, holding.sequences());
+            case HoldingChanges changes -> proposer.holdings().heard(member, changes);
             case WantBlock(var block) -> fetcher.lendBlock(member, block);
             case WantBatches request -> proposer.fetched(fetcher.lendBatches(member, request), member);
             case FoundBlock found -> fetcher.found(found, arrivedNanos);

@@ -9,11 +9,12 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.FoundBlock;
-import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
+import meridian.replica.availability.HoldingNews;
 import meridian.replica.availability.Wants;
 import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
@@ -32,10 +33,10 @@ final class Fetcher {
     private final BlockTree tree;
     private final Wants wants;
     private final List<TokenBucket> allowances;
-    private List<Long> told = List.of();
-    private int toldSeat;
+    private final HoldingNews news;
 
-    Fetcher(Seat seat, NodeState node, Consensus consensus, BlockTree tree, IntPredicate isGone) {
+    Fetcher(Seat seat, NodeState node, Consensus consensus, BlockTree tree, IntPredicate isGone, HoldingNews news) {
+        this.news = news;
         this.seat = seat;
         this.node = node;
         this.consensus = consensus;
@@ -88,9 +89,8 @@ final class Fetcher {
                     request.lack().isHeader() ? new WantBlock(block) : new WantBatches(block, request.hashes()));
         }
         List<Long> held = node.batches().reach(tree.root().heads().byBank().size());
-        if (leader != toldSeat || !held.equals(told)) seat.send(leader, new Holding(held));
-        told = held;
-        toldSeat = leader;
+        ConsensusMessage holding = news.tell(leader, held, nowNanos);
+        if (holding != null) seat.send(leader, holding);
     }
 
     private List<Hash> missing(Wants.Lack lack) {

@@ -6,7 +6,6 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.message.ConsensusMessage.Beat;
-import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.availability.AvailabilityGate;
@@ -66,8 +65,8 @@ final class Proposer {
         selector = new FairSelector(node.batches(), node.shares());
     }
 
-    void holds(int member, Holding holding) {
-        holdings.heard(member, holding.sequences());
+    Holdings holdings() {
+        return holdings;
     }
 
     void fetched(List<Batch> batches, int bySeat) {

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.message.ConsensusMessage.HoldingChanges;
+import meridian.protocol.message.ConsensusMessage.HoldingChanges.OfBank;
 import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Batches;
 import meridian.replica.pool.Heads;
@@ -28,6 +30,15 @@ class AvailabilityGateTest {
         assertTrue(gate.lets(batch, AvailabilityGate.ALLOWED_BATCHES - 1, 0));
         assertFalse(gate.lets(batch, AvailabilityGate.ALLOWED_BATCHES, 0));
         quorumHolds();
+        assertTrue(gate.lets(batch, AvailabilityGate.ALLOWED_BATCHES, 0));
+    }
+
+    @Test
+    void changesToWhatMembersHoldCountLikeWholeLists() {
+        var changes = new HoldingChanges(List.of(new OfBank(0, batch.header().sequence()), new OfBank(60_000, 1)));
+        for (int seat = 1; seat <= 4; seat++) holdings.heard(seat, List.of(0L));
+        assertFalse(gate.lets(batch, AvailabilityGate.ALLOWED_BATCHES, 0));
+        for (int seat = 1; seat <= 5; seat++) holdings.heard(seat, changes);
         assertTrue(gate.lets(batch, AvailabilityGate.ALLOWED_BATCHES, 0));
     }
 
