@@ -23,4 +23,7 @@ credits are the ones that most need it. So a return is paid at once, and its mes
 
 **Wrong guesses.**
 - The payee's reason was masked by the end of the seal's hash, which needs the message. A pacs.028 has only the id, so it could not have given the reason. The mask now comes from the bank's secret, and travels in the voucher.
-- "Not credited" first rested on the highest height that the gateway had seen. The payer can hear of its payment sooner than that, so a prompt return could be rejected for good. It now rests on a height that the members confirm.
+- The first tests gave the returning bank no other money. With the check of open claims removed, the return too many then failed for lack of funds, and the simulator saw no broken promise. They now fund it.
+
+**Cost,** from one run on a busy machine with four members. One return took 0.09 s, and 500 of different payments in one message 0.23 s. Forty parts that raced for room for twenty took 1.1 s.
+Each part reads all earlier claims, so 100 parts of one payment took 5.9 s. Hence the limit of 100.
