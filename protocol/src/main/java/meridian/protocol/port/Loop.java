@@ -7,6 +7,11 @@ import java.time.Duration;
 public interface Loop {
     void post(Runnable task);
 
+    /// Like [#post], but other work may overtake the task for a few milliseconds.
+    default void postUnhurried(Runnable task) {
+        post(task);
+    }
+
     /// Timers cannot be cancelled: a task checks whether it is still wanted.
     void after(long delayNanos, Runnable task);
 

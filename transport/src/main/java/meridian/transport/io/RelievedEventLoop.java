@@ -18,7 +18,12 @@ public final class RelievedEventLoop extends SingleThreadIoEventLoop {
     /// After this long at tasks, or at turns, the sockets are read again.
     private static final long ROUND_NANOS = 500_000;
 
+    private static final long PATIENCE_NANOS = 10_000_000;
+
+    private record Unhurried(Runnable task, long sinceNanos) {}
+
     private final Queue<Runnable> turns = new ConcurrentLinkedQueue<>();
+    private final Queue<Unhurried> unhurried = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> lastRoundEnded = new CompletableFuture<>();
     private final Executor threads;
 
@@ -42,6 +47,12 @@ public final class RelievedEventLoop extends SingleThreadIoEventLoop {
         wakeup(inEventLoop());
     }
 
+    /// Runs a task that cannot hang, once no turn is waiting or it has waited long. Any thread may call it.
+    public void whenFree(Runnable task) {
+        unhurried.add(new Unhurried(task, System.nanoTime()));
+        wakeup(inEventLoop());
+    }
+
     /// Gives the sockets to another thread if the turn that was under way at the last call still is.
     public void relieveIfHeldUp() {
         long now = steps.get();
@@ -56,7 +67,7 @@ public final class RelievedEventLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || !turns.isEmpty();
+        return super.hasTasks() || !turns.isEmpty() || !unhurried.isEmpty();
     }
 
     /// Netty's own thread only begins and ends, since it must not be the one that hangs.
@@ -86,12 +97,20 @@ public final class RelievedEventLoop extends SingleThreadIoEventLoop {
             while (!isShuttingDown()) {
                 runIo();
                 runAllTasks(ROUND_NANOS);
+                runUnhurried();
                 if (!runTurns()) return;
                 runAllTasks(ROUND_NANOS);
             }
             lastRoundEnded.complete(null);
         } catch (RuntimeException | Error failure) {
             lastRoundEnded.completeExceptionally(failure);
+        }
+    }
+
+    private void runUnhurried() {
+        for (Unhurried next; (next = unhurried.peek()) != null; unhurried.remove()) {
+            if (!turns.isEmpty() && System.nanoTime() - next.sinceNanos < PATIENCE_NANOS) return;
+            safeExecute(next.task);
         }
     }
 

@@ -41,6 +41,7 @@ public final class SocketLoop implements RunningLoop {
     private int longTurns;
     private volatile long beatNanos = System.nanoTime();
     private long reviewedBusyNanos;
+    private double load;
 
     SocketLoop(String name, SocketThread home, Consumer<Throwable> onFailure) {
         this.name = name;
@@ -53,6 +54,11 @@ public final class SocketLoop implements RunningLoop {
         if (ended) return;
         mailbox.add(task);
         planTurn();
+    }
+
+    @Override
+    public void postUnhurried(Runnable task) {
+        home.whenFree(() -> post(task));
     }
 
     @Override
@@ -88,11 +94,13 @@ public final class SocketLoop implements RunningLoop {
         return Duration.ofNanos(System.nanoTime() - movedNanos.get());
     }
 
-    /// The part of the time since the last call for which it would keep a thread from others.
+    /// The part of the time for which it would keep a thread from others, over about the last five calls. All loops
+    /// are busy for a moment after a pause of the ledger, and leaving just then would only prolong it.
     double takeLoad(long spanNanos) {
         long recentNanos = busyNanos() - reviewedBusyNanos;
         reviewedBusyNanos += recentNanos;
-        return System.nanoTime() - slowNanos < SECOND_NANOS ? 1 : (double) recentNanos / spanNanos;
+        load += ((double) recentNanos / spanNanos - load) / 5;
+        return System.nanoTime() - slowNanos < SECOND_NANOS ? 1 : load;
     }
 
     boolean isAway() {

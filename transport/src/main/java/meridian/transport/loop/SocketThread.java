@@ -76,6 +76,11 @@ public final class SocketThread implements AutoCloseable {
         else schedule(0, turn); // Unlike a task, a timer waits until the sockets have been read.
     }
 
+    void whenFree(Runnable task) {
+        if (thread instanceof RelievedEventLoop relieved) relieved.whenFree(task);
+        else task.run();
+    }
+
     void runAway(Runnable turn) {
         try {
             spares.execute(turn);

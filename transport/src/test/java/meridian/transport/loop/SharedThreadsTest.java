@@ -10,8 +10,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import meridian.transport.io.IoThreads;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,33 @@ class SharedThreadsTest {
         } finally {
             released.complete(null);
         }
+    }
+
+    @Test
+    void unhurriedTasksRunInOrderBesideALoopThatAlwaysHasWork() throws Exception {
+        var ran = new ArrayList<Integer>();
+        var done = new CompletableFuture<Void>();
+        loop.post(new Runnable() {
+            @Override
+            public void run() {
+                if (!done.isDone()) loop.post(this);
+            }
+        });
+        List<Integer> numbers = IntStream.range(0, 1000).boxed().toList();
+        numbers.forEach(number -> loop.postUnhurried(() -> ran.add(number)));
+        loop.postUnhurried(() -> done.complete(null));
+        done.get(30, SECONDS);
+        assertEquals(numbers, ran);
+    }
+
+    @Test
+    void anUnhurriedTaskGivesWay() throws Exception {
+        var first = new CompletableFuture<String>();
+        loop.post(() -> {
+            loop.postUnhurried(() -> first.complete("unhurried"));
+            loop.post(() -> first.complete("urgent"));
+        });
+        assertEquals("urgent", first.get(30, SECONDS));
     }
 
     @Test
