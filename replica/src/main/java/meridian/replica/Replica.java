@@ -106,7 +106,7 @@ public final class Replica implements Part {
             if (admitted != null) catchup.receive(from, admitted);
             return;
         }
-        if ((catchup.isAside() && isLiveTraffic(message)) || !accountability.admit(from, message)) return;
+        if ((!catchup.listens() && isLiveTraffic(message)) || !accountability.admit(from, message)) return;
         for (Part part : parts) part.receive(from, message);
     }
 
@@ -123,13 +123,13 @@ public final class Replica implements Part {
 
     @Override
     public boolean wants(Peer from, Lane lane) {
-        return !(from instanceof Peer.Gateway && lane == Lane.DATA && catchup.isAside());
+        return catchup.listens() || !(from instanceof Peer.Gateway && lane == Lane.DATA);
     }
 
     /// Blocks, states and the offers of them come from nodes, on the other lanes.
     @Override
     public boolean isUrgent(Peer from, Lane lane) {
-        return (from instanceof Peer.Node && lane != Lane.VOTES) || !catchup.isAside();
+        return (from instanceof Peer.Node && lane != Lane.VOTES) || catchup.listens();
     }
 
     @Override

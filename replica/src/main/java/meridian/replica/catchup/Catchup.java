@@ -201,9 +201,14 @@ public final class Catchup implements Part {
         return hasAnswers && isCurrent();
     }
 
-    /// Whether it follows certified blocks only, and has no use for live traffic: see [Stance].
+    /// Whether it follows certified blocks only, and does not vote: see [Stance].
     public boolean isAside() {
         return participation.isAside();
+    }
+
+    /// Whether it has a use for live traffic.
+    public boolean listens() {
+        return participation.listens();
     }
 
     public CatchupStatus status() {

@@ -28,6 +28,7 @@ final class Participation {
 
     private final AtomicBoolean isLookPlanned = new AtomicBoolean();
     private volatile boolean isAside;
+    private volatile boolean listens = true;
 
     Participation(Context context, Loop loop, BlockFetcher fetcher, Catchup.Voting voting) {
         this.context = context;
@@ -40,6 +41,11 @@ final class Participation {
     /// Any thread.
     boolean isAside() {
         return isAside;
+    }
+
+    /// Any thread.
+    boolean listens() {
+        return listens;
     }
 
     boolean hasSlack() {
@@ -69,6 +75,7 @@ final class Participation {
                 : status.executedHeight();
         stance.look(ownHeight, certifiedHeight, target.isFarAheadOf(status), gainsByStandingAside, loop.nanoTime());
         context.follower().deferSnapshots(!hasSlack());
+        listens = stance.listens();
         if (stance.isAside() != isAside) announce(stance.isAside());
         boolean follows = stance.follows(loop.nanoTime());
         fetcher.follow(follows);

@@ -3,6 +3,7 @@ package meridian.replica.catchup;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /// Whether a node takes part in ordering, or stands aside and follows certified blocks as a standby does.
 ///
@@ -24,12 +25,17 @@ final class Stance {
     private static final long SHORTEST_REST_NANOS = Duration.ofMillis(500).toNanos();
     private static final long LONGEST_REST_NANOS = Duration.ofSeconds(4).toNanos();
 
+    /// It has dropped the batches that are in flight, and fetching them would leave it behind again. So before its
+    /// return it listens for this long, by when they have all come in certified blocks.
+    private static final long LISTENING_NANOS = Duration.ofMillis(400).toNanos();
+
     private record Known(long height, long nanos) {}
 
     /// The first is the newest that is old enough to be due.
     private final Deque<Known> known = new ArrayDeque<>();
 
     private boolean isAside;
+    private @Nullable Long listeningSinceNanos;
     private long changedNanos;
     private long doubtedNanos;
     private long restNanos;
@@ -53,8 +59,13 @@ final class Stance {
         boolean ledgerMoves = certifiedHeight > dueHeight;
         if (!isAside) {
             if (trails && (isFar || (isStrained && certifiedHeight - ownHeight > FEW_BLOCKS))) standAside(nowNanos);
-        } else if (!trails && (!ledgerMoves || nowNanos - changedNanos >= restNanos)) {
+        } else if (trails) {
+            if (isFar || isStrained) listeningSinceNanos = null;
+        } else if (ledgerMoves && listeningSinceNanos == null) {
+            if (nowNanos - changedNanos >= restNanos) listeningSinceNanos = nowNanos;
+        } else if (!ledgerMoves || hasListened(nowNanos)) {
             isAside = false;
+            listeningSinceNanos = null;
             returnedHeight = ownHeight;
             changedNanos = nowNanos;
         }
@@ -62,6 +73,11 @@ final class Stance {
 
     boolean isAside() {
         return isAside;
+    }
+
+    /// Whether it takes live traffic, which it begins to do before its return.
+    boolean listens() {
+        return !isAside || listeningSinceNanos != null;
     }
 
     /// Whether it takes certified blocks. One that has returned goes on doing so until it has kept up for a while
@@ -79,6 +95,10 @@ final class Stance {
     /// Whether it has CPU for work that can wait.
     boolean hasSlack(long nowNanos) {
         return !isAside && (restNanos == 0 || nowNanos - changedNanos >= LONGEST_REST_NANOS);
+    }
+
+    private boolean hasListened(long nowNanos) {
+        return listeningSinceNanos != null && nowNanos - listeningSinceNanos >= LISTENING_NANOS;
     }
 
     private void standAside(long nowNanos) {

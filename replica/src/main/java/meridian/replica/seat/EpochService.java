@@ -296,6 +296,8 @@ final class EpochService {
         stopwatch.ended(Stage.EXECUTE, commit.height(), nowNanos);
         Long sinceNanos = decidedNanos.get(commit.height());
         if (sinceNanos != null) node.load().executed(nowNanos - sinceNanos);
+        // The lag that made it stand aside would otherwise still count at its return, and end that at once.
+        else if (tree.isAside()) node.load().executed(0);
         decidedNanos.headMap(commit.height(), true).clear();
         Roster before = tree.root().roster();
         if (!standing.roster().banks().equals(before.banks())

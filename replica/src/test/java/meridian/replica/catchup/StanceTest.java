@@ -36,11 +36,26 @@ class StanceTest {
         for (int i = 0; i < 6; i++) {
             fallBehind();
             long since = millis;
-            while (stance.isAside()) run(STEP_MILLIS, 5, 0);
+            while (!stance.listens()) run(STEP_MILLIS, 5, 0);
             rests.add(millis - since);
+            while (stance.isAside()) run(STEP_MILLIS, 5, 0);
         }
         assertEquals(List.of(50L, 500L, 1000L, 2000L, 4000L, 4000L), rests);
         assertFalse(stance.hasSlack(millis * 1_000_000));
+    }
+
+    @Test
+    void aMemberThatFallsBehindWhileItListensBeginsAgain() {
+        fallBehind();
+        run(300, 5, 0);
+        assertTrue(stance.listens());
+        run(STEP_MILLIS, 5, 50);
+        assertFalse(stance.listens());
+
+        run(300, 5, 0);
+        assertTrue(stance.isAside());
+        run(150, 5, 0);
+        assertFalse(stance.isAside());
     }
 
     @Test
@@ -65,7 +80,7 @@ class StanceTest {
     @Test
     void aMemberThatHasJustReturnedFollowsBlocksButIsJudgedByWhatItDecides() {
         fallBehind();
-        run(STEP_MILLIS, 5, 0);
+        while (stance.isAside()) run(STEP_MILLIS, 5, 0);
         long returned = certified;
 
         assertTrue(stance.follows(millis * 1_000_000));

@@ -2,13 +2,16 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.FollowMessage;
+import meridian.protocol.message.Message;
 import meridian.replica.catchup.Catchup;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
@@ -38,6 +41,20 @@ class ReturningMemberTest {
             consortium.within(ofMillis(150)).await("its next height", () -> member.height() > height);
             consortium.runFor(ofMillis(50));
         }
+    }
+
+    @Test
+    void itHasTheBatchesInFlightByTheTimeItReturns() {
+        consortium.network().setDistances((_, _) -> ofMillis(30));
+        consortium.startTraffic(400);
+        standAsideAndReturn(() -> {});
+
+        var fetched = new ArrayList<Message>();
+        consortium.network().meter((message, _) -> {
+            if (message instanceof ConsensusMessage.RelayedBatch) fetched.add(message);
+        });
+        consortium.runFor(ofMillis(300));
+        assertEquals(0, fetched.size());
     }
 
     @Test
