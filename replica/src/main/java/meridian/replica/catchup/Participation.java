@@ -84,7 +84,7 @@ final class Participation {
 
     private void lookSoon() {
         if (!isLookPlanned.compareAndSet(false, true)) return;
-        loop.after(LOOK_INTERVAL, () -> {
+        loop.after(listens ? LOOK_INTERVAL : LOOK_INTERVAL.dividedBy(3), () -> {
             isLookPlanned.set(false);
             look();
         });
