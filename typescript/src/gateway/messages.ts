@@ -52,7 +52,7 @@ export type OfferOutcome = z.output<typeof outcomeSchema>;
 
 export type InboxMessage = z.output<typeof messageSchema>;
 
-/** The answer to a message. Until it `isFinal`, send the same bytes again. */
+/** The answer to a message. Until it `isFinal`, send the same bytes again, unless the reason is `id_expired`. */
 export interface Sent {
   isFinal: boolean;
   /** One for each transaction. */

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
@@ -22,6 +24,7 @@ import meridian.cli.cluster.ClusterOption;
 import meridian.cli.csv.CsvOutput;
 import meridian.cli.csv.Spellings;
 import meridian.cli.payment.OutputFiles;
+import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Drafts;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs008;
@@ -30,14 +33,17 @@ import meridian.gateway.sdk.InboxMessage;
 import meridian.gateway.sdk.Messages;
 import meridian.gateway.sdk.PaymentProof;
 import meridian.gateway.sdk.Sent;
+import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
+import meridian.protocol.proof.Verifier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @AutoService(Subcommand.class)
 @Command(
@@ -111,7 +117,7 @@ public final class MessageCommand extends CommandGroup {
         boolean isQuestion = posted.kind() == Kind.STATUS_REQUEST;
         Sent sent = isQuestion ? print(side.call(messages -> messages.sendOnce(xml, side.timeout()))) : side.send(xml);
         if (report != null) OutputFiles.write(report, sent.text().getBytes(UTF_8));
-        if (proofs != null) writeProofs(side, xml, sent, proofs);
+        if (proofs != null) write(side.call(messages -> messages.proofs(xml, sent)), sent, proofs);
         if (!isQuestion) requireDone(sent);
     }
 
@@ -132,14 +138,26 @@ public final class MessageCommand extends CommandGroup {
                     Path proofs)
             throws IOException, InterruptedException {
         Sent sent = Sent.read(read(report));
-        writeProofs(side, read(file), sent, Files.createDirectories(proofs));
+        byte[] xml = read(file);
+        Map<UUID, JsonNode> made = side.call(messages -> messages.proofs(xml, sent));
+        Cluster cluster = side.dir.open();
+        var verifier = new Verifier(cluster.genesis(), Ed25519.SCHEME);
+        for (JsonNode proof : made.values()) {
+            var _ = PaymentProof.verify(proof, verifier, cluster.genesisFile().resolveSibling(Directory.NAME));
+        }
+        write(made, sent, Files.createDirectories(proofs));
         requireFinal(print(sent));
     }
 
-    private static void writeProofs(Side side, byte[] xml, Sent sent, Path folder)
-            throws IOException, InterruptedException {
-        var proofs = side.call(messages -> messages.proofs(xml, sent));
-        proofs.forEach((id, proof) -> OutputFiles.write(folder.resolve(id + ".json"), Json.toBytes(proof)));
+    /// A resend gets no verdict, so its proof must not replace one that has it.
+    private static void write(Map<UUID, JsonNode> proofs, Sent sent, Path folder) throws IOException {
+        for (var proof : proofs.entrySet()) {
+            Path file = folder.resolve(proof.getKey() + ".json");
+            boolean isLess = !proof.getValue().has("verdict")
+                    && Files.exists(file)
+                    && Files.readString(file).contains("\"verdict\"");
+            if (!isLess) OutputFiles.write(file, Json.toBytes(proof.getValue()));
+        }
         if (proofs.size() < sent.statuses().size()) Terminal.note("Only a transaction with a height has a proof");
     }
 
@@ -272,6 +290,9 @@ public final class MessageCommand extends CommandGroup {
 
     private static void requireFinal(Sent sent) {
         for (Sent.Status each : sent.statuses()) {
+            if (each.isExpired())
+                throw new CommandFailure(
+                        each.id() + " is before the horizon of ids, and may have been paid; look in the statements");
             if (!each.isFinal()) throw new CommandFailure("pending (" + each.reason() + "): send the same again");
         }
     }

@@ -68,7 +68,7 @@ public final class Messages {
     public Sent send(byte[] xml, Duration timeout) throws InterruptedException {
         long startNanos = System.nanoTime();
         Sent sent = sendOnce(xml, timeout);
-        while (!sent.isFinal()) {
+        while (!sent.statuses().stream().allMatch(each -> each.isFinal() || each.isExpired())) {
             Duration left = timeout.minusNanos(System.nanoTime() - startNanos).minus(PAUSE);
             if (left.compareTo(PAUSE) < 0) break;
             Thread.sleep(PAUSE);

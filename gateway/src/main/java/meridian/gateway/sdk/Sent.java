@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import meridian.client.Reasons;
 import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Pacs008;
 import meridian.protocol.json.Json;
@@ -34,6 +35,11 @@ public record Sent(List<Status> statuses, String text) {
             String verdict) {
         public boolean isFinal() {
             return !status.equals("PDNG") && !status.equals("pending");
+        }
+
+        /// It lies before the bank's horizon of ids. It may have been paid, and no resend will tell.
+        public boolean isExpired() {
+            return reason.equals(Reasons.ID_EXPIRED);
         }
 
         public boolean isRejected() {

@@ -82,7 +82,7 @@ public final class Benchmark {
         var after = new FutureTask<>(() -> exports.balances(lastHeight.get()));
         HostRun own;
         Transcript transcript;
-        List<String> wrongAtPayees;
+        FutureTask<List<String>> wrongAtPayees;
         try (var convener = new Convener(cluster, banks());
                 Doors doors = openDoors()) {
             Start start = start(before.get());
@@ -101,7 +101,9 @@ public final class Benchmark {
                 return lastHeight.get();
             };
             transcript = convener.collect(own.drive(measuring, ending), own.figures());
-            wrongAtPayees = doors.wrongAtPayees(own.traffic(), start.height());
+            // If a payee cannot be checked, the figures are still reported.
+            wrongAtPayees = new FutureTask<>(() -> doors.wrongAtPayees(own.traffic(), start.height()));
+            wrongAtPayees.run();
         }
         Figures figures = own.figures();
         report.setAll(Report.of(figures, transcript, spellings.banks()));
@@ -109,7 +111,7 @@ public final class Benchmark {
         long feedsBehind = Report.addFeeds(report, transcript.feeds(), figures.credits(), lastHeight.get());
         long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
         Findings findings = check(exports, own.traffic(), transcript, before.get(), after.get());
-        wrongAtPayees.forEach(wrong -> findings.add(() -> wrong));
+        wrongAtPayees.get().forEach(wrong -> findings.add(() -> wrong));
         if (options.via == BenchOptions.Via.MESSAGES) report.put("timed_out", findings.timedOut());
         Report.addFindings(report, findings);
         if (findings.count() > 0)

@@ -157,6 +157,18 @@ class SdkMessagesTest {
     }
 
     @Test
+    void theCommandsProveWhatTheSdkSentButNotWithAnothersReport() throws Exception {
+        Settled settled = settle("1.00", "");
+        Path report = Files.writeString(dir.resolve("report.xml"), settled.sent.text());
+        Path own = Files.write(dir.resolve("own.xml"), payment(settled.id, "B02-1", "1.00"));
+        Path other = Files.write(dir.resolve("other.xml"), payment(UUID.randomUUID(), "B02-1", "1.00"));
+        cluster.run("message prove B01", own, report, "--proofs", dir).succeeded();
+        cluster.run("message prove B01", other, report, "--proofs", dir).failedWith("another id");
+        JsonNode proof = Json.parse(Files.readAllBytes(dir.resolve(settled.id + ".json")));
+        assertTrue(verify(proof).statement().contains("B02 accepted it for B02-1"));
+    }
+
+    @Test
     void whatIsRefusedNamesItsCause() {
         assertEquals(
                 "malformed_message",
