@@ -28,6 +28,10 @@ final class Backlog<T> {
         while (!entries.isEmpty() && entries.firstEntry().getValue().addedNanos() - nanos < 0) entries.pollFirstEntry();
     }
 
+    void dropBelow(long number) {
+        while (!entries.isEmpty() && entries.firstKey() < number) entries.pollFirstEntry();
+    }
+
     /// Starts at the oldest item held if `from` has been dropped.
     Page<T> page(long from, int maxItems) {
         if (from >= end) return new Page<>(List.of(), end);

@@ -55,8 +55,14 @@ final class Counterparts {
             return last != null && outcomesAt(last).anyMatch(outcome -> Offence.of(outcome, nullify) != null);
         }
         Vote vote = Offence.voteIn(statement);
-        if (vote == null) return true;
-        Slot slot = window.find(Place.of(vote));
+        Slot slot = window.find(Place.of(statement));
+        // The true end of an epoch reaches a gateway as a handover.
+        if (vote == null)
+            return !(statement instanceof Commit commit
+                    && commit.endsEpoch()
+                    && slot != null
+                    && slot.ownResult
+                    && slot.agrees(commit));
         return slot != null
                 && vote.kind() != Vote.Kind.PROPOSE
                 && (slot.rewrites(statement) || (Frontier.isDecisive(stray, slot) && !slot.agrees(statement)));

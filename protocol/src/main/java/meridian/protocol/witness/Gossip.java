@@ -42,6 +42,7 @@ final class Gossip {
 
     private final Network network;
     private final long session;
+    private final boolean everyResult;
     private final Predicate<Signed<?>> concernsGateways;
     private final Map<Peer, Listener> listeners = new LinkedHashMap<>();
 
@@ -50,12 +51,14 @@ final class Gossip {
         this.concernsGateways = concernsGateways;
         this.network = network;
         this.session = session;
+        this.everyResult = everyResult;
         results = new Backlog<>(everyResult ? MAX_RESULTS : 1 + MAX_DOUBTFUL_ENDS);
     }
 
     /// Gateways listen for as long as they are connected; these are the nodes.
     void address(List<Peer.Node> nodes) {
         listeners.keySet().removeIf(peer -> peer instanceof Peer.Node && !nodes.contains(peer));
+        dropComparedResults();
         nodes.forEach(node -> listeners.computeIfAbsent(node, _ -> new Listener()));
     }
 
@@ -78,6 +81,7 @@ final class Gossip {
                 Math.max(before.strays(), Math.min(marks.strays(), sent.strays())),
                 Math.max(before.proofs(), Math.min(marks.proofs(), sent.proofs())),
                 Math.max(before.results(), Math.min(marks.results(), sent.results())));
+        dropComparedResults();
         if (listener.acknowledged.equals(sent)) {
             listener.inFlight = null;
             report(peer, listener, nowNanos);
@@ -98,6 +102,17 @@ final class Gossip {
         List<Peer> nodes =
                 listeners.keySet().stream().filter(Peer.Node.class::isInstance).toList();
         network.broadcast(nodes, new EvidenceMessage.Decisions(decisions));
+    }
+
+    /// A member compares a digest at once and keeps none. Those that all have had would otherwise be sent again, by
+    /// every
+    /// gateway together, to a member that has just restarted or taken its seat.
+    private void dropComparedResults() {
+        if (!everyResult) return;
+        listeners.values().stream()
+                .mapToLong(listener -> listener.acknowledged.results())
+                .min()
+                .ifPresent(results::dropBelow);
     }
 
     private void report(Peer peer, Listener listener, long nowNanos) {

@@ -135,13 +135,31 @@ public final class Witness implements Receiver {
     public void follow(EpochChain epochs, List<Peer.Node> audience) {
         inbox.add(() -> {
             boolean news = epochs.epoch() > charges.epochs().epoch();
-            charges.follow(epochs);
-            senders.follow(members(charges.epochs()));
-            // A handover is no message's statement, and may be the only place where a liar has signed the true end.
-            Handover newest = news ? epochs.endOf(epochs.epoch() - 1) : null;
-            if (newest != null) file(newest.certificate().signed(), null);
-            gossip.address(audience);
+            adopt(epochs, audience);
+            if (news) fileHandover(epochs);
         });
+    }
+
+    /// For a gateway whose statements another witness keeps.
+    void followCommittees(EpochChain epochs) {
+        inbox.add(() -> adopt(epochs, members(epochs)));
+    }
+
+    /// The same end may come with other signers.
+    void keepHandover(EpochChain epochs) {
+        inbox.add(() -> fileHandover(epochs));
+    }
+
+    private void adopt(EpochChain epochs, List<Peer.Node> audience) {
+        charges.follow(epochs);
+        senders.follow(members(charges.epochs()));
+        gossip.address(audience);
+    }
+
+    /// A handover is no message's statement, and may be the only place where a liar has signed the true end.
+    private void fileHandover(EpochChain epochs) {
+        Handover newest = epochs.endOf(epochs.epoch() - 1);
+        if (newest != null) file(newest.certificate().signed(), null);
     }
 
     /// The host believes this result, but does not know its block.

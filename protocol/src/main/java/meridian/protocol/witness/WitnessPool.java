@@ -93,10 +93,13 @@ public final class WitnessPool {
 
         /// After a fork, its neighbours may have followed other committees. It then parts from them.
         public synchronized void follow(EpochChain longer) {
-            party.own().follow(longer);
-            if (hasLeft || common.takes(party, longer)) return;
-            remove(party, common);
-            common = place(party, session, longer);
+            party.own().followCommittees(longer);
+            if (hasLeft) return;
+            if (!common.takes(party, longer)) {
+                remove(party, common);
+                common = place(party, session, longer);
+            }
+            common.witness.keepHandover(longer);
         }
 
         public void connected(Peer peer) {
