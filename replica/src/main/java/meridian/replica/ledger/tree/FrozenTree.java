@@ -14,16 +14,21 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Freezing copies no record. The tree hands over a record's old bytes before it first changes it, and only until
 /// that chunk has been taken. So the memory used follows the traffic during the reading, not the size of the state.
+/// Blocks that were executed ahead are undone by the reader, since all members freeze at once and banks wait meanwhile.
 public final class FrozenTree {
     private final Chunking chunking;
     private final byte[] chunkRoots;
     private final Pages live;
+    /// What takes the live records back from the moment of freezing to the settled one. Guarded by itself.
+    private final OldBytes unsettled;
+
     private final ChangedWords changed;
     private final AtomicReferenceArray<@Nullable Chunk> chunks;
     /// A bit for each record that may change from now on.
     private final AtomicLongArray preserved;
 
     private volatile boolean released;
+    private int @Nullable [] unsettledRecords;
 
     private record OldRecord(int position, byte[] bytes) {}
 
@@ -32,15 +37,16 @@ public final class FrozenTree {
         private final List<OldRecord> old = new ArrayList<>();
         private boolean taken;
 
-        synchronized void preserve(int index, int position, byte @Nullable [] bytes) {
+        synchronized void preserve(int index, int position) {
             if (isPreserved(index)) return;
-            if (!taken) old.add(new OldRecord(position, bytes != null ? bytes : copy(index, chunking.recordBytes())));
+            if (!taken) old.add(new OldRecord(position, copy(index, chunking.recordBytes())));
             preserved.accumulateAndGet(index / Long.SIZE, 1L << index, (word, bit) -> word | bit);
         }
 
         /// The tree may be changing records during the copy, but only preserved ones, which are then put back.
         synchronized byte[] take(int chunk) {
             markTaken(chunk);
+            settleOld(chunk);
             byte[] bytes = copy(chunking.firstOf(chunk), chunking.bytesIn(chunk));
             int size = chunking.recordBytes();
             for (OldRecord record : old) System.arraycopy(record.bytes(), 0, bytes, record.position() * size, size);
@@ -51,6 +57,7 @@ public final class FrozenTree {
         /// Like [#take], for the values of some ascending words.
         synchronized long[] takeWords(int chunk, int[] words) {
             markTaken(chunk);
+            settleOld(chunk);
             int size = chunking.recordBytes();
             int perRecord = Patch.wordsIn(size);
             byte[] page = live.page(chunking.firstOf(chunk));
@@ -59,8 +66,7 @@ public final class FrozenTree {
             for (int i = 0; i < words.length; i++)
                 values[i] = Patch.valueOf(page, start + words[i] / perRecord * size, size, words[i] % perRecord);
             for (OldRecord record : old) {
-                int found = Arrays.binarySearch(words, record.position() * perRecord);
-                for (int i = found < 0 ? ~found : found;
+                for (int i = placeOf(record.position() * perRecord, words);
                         i < words.length && words[i] / perRecord == record.position();
                         i++) values[i] = Patch.valueOf(record.bytes(), 0, size, words[i] % perRecord);
             }
@@ -72,12 +78,20 @@ public final class FrozenTree {
             if (taken || released) throw new IllegalStateException("chunk " + chunk + " is no longer kept");
             taken = true;
         }
+
+        private void settleOld(int chunk) {
+            synchronized (unsettled) {
+                for (OldRecord record : old)
+                    unsettled.revert(chunking.firstOf(chunk) + record.position(), record.bytes());
+            }
+        }
     }
 
-    FrozenTree(Chunking chunking, byte[] chunkRoots, Pages live, ChangedWords changed) {
+    FrozenTree(Chunking chunking, byte[] chunkRoots, Pages live, OldBytes unsettled, ChangedWords changed) {
         this.chunking = chunking;
         this.chunkRoots = chunkRoots;
         this.live = live;
+        this.unsettled = unsettled;
         this.changed = changed;
         this.chunks = new AtomicReferenceArray<>(chunking.chunks());
         this.preserved = new AtomicLongArray(Math.ceilDiv(chunking.records(), Long.SIZE));
@@ -90,6 +104,7 @@ public final class FrozenTree {
     }
 
     public byte[] take(int chunk) {
+        preserveUnsettledIn(chunk);
         byte[] bytes = chunk(chunk).take(chunk);
         if (released) throw new IllegalStateException("released while chunk " + chunk + " was being read");
         return bytes;
@@ -98,6 +113,7 @@ public final class FrozenTree {
     /// Takes the chunk as a [Patch] of what had changed. Only on the thread that will [#release] it.
     public byte[] takePatch(int chunk) {
         int[] words = changed.in(chunking.firstOf(chunk), chunking.recordsIn(chunk));
+        preserveUnsettledIn(chunk);
         return Patch.of(words, chunk(chunk).takeWords(chunk, words));
     }
 
@@ -117,14 +133,24 @@ public final class FrozenTree {
     }
 
     void preserve(int index) {
-        preserve(index, null);
-    }
-
-    /// @param bytes what the record was, or null if it still is
-    void preserve(int index, byte @Nullable [] bytes) {
         if (released || index >= chunking.records() || isPreserved(index)) return;
         int chunk = chunking.chunkOf(index);
-        chunk(chunk).preserve(index, index - chunking.firstOf(chunk), bytes);
+        chunk(chunk).preserve(index, index - chunking.firstOf(chunk));
+    }
+
+    private void preserveUnsettledIn(int chunk) {
+        int[] all;
+        synchronized (unsettled) {
+            if (unsettledRecords == null) unsettledRecords = unsettled.records();
+            all = unsettledRecords;
+        }
+        int end = chunking.firstOf(chunk) + chunking.recordsIn(chunk);
+        for (int i = placeOf(chunking.firstOf(chunk), all); i < all.length && all[i] < end; i++) preserve(all[i]);
+    }
+
+    private static int placeOf(int key, int[] ascending) {
+        int found = Arrays.binarySearch(ascending, key);
+        return found < 0 ? ~found : found;
     }
 
     private boolean isPreserved(int index) {

@@ -1,7 +1,6 @@
 package meridian.replica.ledger.tree;
 
 import java.util.Arrays;
-import java.util.function.IntFunction;
 
 /// Pieces of records as they were before each change, in the order of the changes. Saving one only appends. They are
 /// put back newest first, so a place that changes twice is simply saved twice.
@@ -24,17 +23,31 @@ final class OldBytes {
     private int[] older = new int[0];
 
     void save(Pages pages, int record, int offset, int length) {
-        if (count == records.length) {
-            records = Arrays.copyOf(records, 2 * count);
-            offsets = Arrays.copyOf(offsets, 2 * count);
-            starts = Arrays.copyOf(starts, 2 * count + 1);
-        }
         int start = starts[count];
-        if (start + length > bytes.length) bytes = Arrays.copyOf(bytes, 2 * (start + length));
+        reserve(count + 1, start + length);
         System.arraycopy(pages.page(record), pages.offset(record) + offset, bytes, start, length);
         records[count] = record;
         offsets[count] = offset;
         starts[++count] = start + length;
+    }
+
+    /// Copies the pieces of later changes.
+    void addAll(OldBytes later) {
+        int start = starts[count];
+        reserve(count + later.count, start + later.starts[later.count]);
+        System.arraycopy(later.records, 0, records, count, later.count);
+        System.arraycopy(later.offsets, 0, offsets, count, later.count);
+        System.arraycopy(later.bytes, 0, bytes, start, later.starts[later.count]);
+        for (int piece = 1; piece <= later.count; piece++) starts[++count] = start + later.starts[piece];
+    }
+
+    private void reserve(int pieces, int allBytes) {
+        if (pieces > records.length) {
+            records = Arrays.copyOf(records, 2 * pieces);
+            offsets = Arrays.copyOf(offsets, 2 * pieces);
+            starts = Arrays.copyOf(starts, 2 * pieces + 1);
+        }
+        if (allBytes > bytes.length) bytes = Arrays.copyOf(bytes, 2 * allBytes);
     }
 
     /// This one with no pieces, or a new one if this has far more room than it last needed.
@@ -59,9 +72,14 @@ final class OldBytes {
         }
     }
 
-    /// Takes the changes back in a copy of each record that has any.
-    void revertAll(IntFunction<byte[]> copyOf) {
-        for (int piece = count - 1; piece >= 0; piece--) putBack(piece, copyOf.apply(records[piece]), 0);
+    /// Those that have pieces, in ascending order.
+    int[] records() {
+        return Arrays.stream(records, 0, count).sorted().distinct().toArray();
+    }
+
+    void markIn(ChangedWords words) {
+        for (int piece = 0; piece < count; piece++)
+            words.add(records[piece], offsets[piece], starts[piece + 1] - starts[piece]);
     }
 
     private void index() {

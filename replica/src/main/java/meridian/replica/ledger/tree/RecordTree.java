@@ -2,7 +2,6 @@ package meridian.replica.ledger.tree;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.crypto.BulkHasher;
@@ -211,15 +210,11 @@ public final class RecordTree {
         int settled = settledSize();
         var chunking = new Chunking(recordBytes, settled, chunkLevel);
         byte[] roots = settled == 0 ? new byte[0] : settledHashes(chunking.level(), 0, chunking.chunks());
-        var view = new FrozenTree(chunking, roots, records.pinned(), words);
-        var old = new HashMap<Integer, byte[]>();
-        for (Savepoint savepoint : unsettled())
-            savepoint.oldBytes().revertAll(index -> old.computeIfAbsent(index, this::copyOf));
-        old.forEach(view::preserve);
+        var unsettled = new OldBytes();
+        for (Savepoint savepoint : unsettled().reversed()) unsettled.addAll(savepoint.oldBytes());
         // What is not settled yet belongs to the next changes too.
-        for (int index : old.keySet()) {
-            for (int word : words.in(index, 1)) unsaved.add(index, word * Long.BYTES, 1);
-        }
+        unsettled.markIn(unsaved);
+        var view = new FrozenTree(chunking, roots, records.pinned(), unsettled, words);
         frozen.removeIf(FrozenTree::isReleased);
         frozen.add(view);
         return view;
