@@ -30,6 +30,7 @@ const OUTCOMES = [
   "expiry_too_far",
   "payee_bank_suspended",
   "not_a_governor",
+  "day_is_scheduled",
 ] as const;
 
 export type Outcome =

@@ -30,7 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
 @AutoService(Subcommand.class)
 @Command(name = "day", description = "Show the business day, vote to close it, or report on it.")
 public final class DayCommand extends CommandGroup {
-    @Command(name = "show", description = "Print the open day, the supply and ledger time, all proven.")
+    @Command(
+            name = "show",
+            description = "Print the open day, the supply, ledger time, and the day's date and close, all proven.")
     void show(
             @Mixin ClusterOption dir,
             @Option(names = "--bank", paramLabel = "BANK", description = "Whose gateway to ask.") @Nullable String bank)
@@ -38,12 +40,14 @@ public final class DayCommand extends CommandGroup {
         Cluster cluster = dir.open();
         JsonNode facts = facts(
                 cluster, bank != null ? bank : cluster.gateways().getFirst().bank(), "");
-        new CsvOutput(Terminal.out(), "day", "supply", "time", "height")
+        new CsvOutput(Terminal.out(), "day", "supply", "time", "height", "date", "closes")
                 .row(
                         Json.integer(facts, "day"),
                         Json.text(facts, "supply"),
                         Instant.ofEpochMilli(Json.integer(facts, "time_ms")),
-                        Json.integer(facts, "as_of"));
+                        Json.integer(facts, "as_of"),
+                        facts.hasNonNull("date") ? Json.text(facts, "date") : "",
+                        facts.hasNonNull("closes_ms") ? Instant.ofEpochMilli(Json.integer(facts, "closes_ms")) : "");
     }
 
     private static JsonNode facts(Cluster cluster, String bank, String query) throws IOException, InterruptedException {

@@ -6,8 +6,13 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -29,6 +34,7 @@ import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.ClosingTime;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Parameter;
@@ -186,6 +192,32 @@ public final class ProposeCommand extends CommandGroup {
             @Parameters(paramLabel = "COUNT", description = "4, 7, 10, 13 and so on, up to 61.") int seats)
             throws IOException, InterruptedException {
         draft.write(new Change.Resize(seats));
+    }
+
+    @Command(name = "day-close", description = "Have each business day close by itself, and give it a date.")
+    void dayClose(
+            @Mixin Draft draft,
+            @Parameters(
+                            index = "0",
+                            paramLabel = "TIME",
+                            description = "Such as 18:00 or 24:00, or 'off' to go back to votes.")
+                    String time,
+            @Parameters(index = "1", arity = "0..1", paramLabel = "ZONE", description = "Such as Europe/Berlin or UTC.")
+                    @Nullable
+                    String zone)
+            throws IOException, InterruptedException {
+        draft.write(new Change.ScheduleDays(time.equals("off") && zone == null ? null : closingAt(time, zone)));
+    }
+
+    private static ClosingTime closingAt(String time, @Nullable String zone) {
+        if (zone == null || !time.matches("([01][0-9]|2[0-3]):[0-5][0-9]|24:00"))
+            throw new CommandFailure("give a time and a zone, such as 18:00 Europe/Berlin, or 'off' alone");
+        try {
+            Instant now = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+            return ClosingTime.of(LocalTime.parse(time.replace("24:00", "00:00")), ZoneId.of(zone), now);
+        } catch (DateTimeException _) {
+            throw new CommandFailure(zone + " is no time zone; give one such as Europe/Berlin or UTC");
+        }
     }
 
     @Command(description = "Change a parameter. 'meridian roster parameters' lists them.")

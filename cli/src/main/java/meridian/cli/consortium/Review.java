@@ -21,6 +21,10 @@ final class Review {
             requireOwnNames(described.bank(), OwnNodes.bestKnownRoster(cluster));
         if (change instanceof Change.AdmitBank)
             Roster.requireRoomFor(OwnNodes.bestKnownRoster(cluster).banks().size() + 1);
+        if (change instanceof Change.ScheduleDays(var closing) && closing != null && !closing.agreesWithOwnData()) {
+            throw new CommandFailure("the proposal's offsets are not those that this JDK has for " + closing.zone()
+                    + "; update the older of the two JDKs");
+        }
         if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
         if (change instanceof Change.SwitchRules rules && rules.version() > Genesis.LATEST_RULES) {
             Terminal.note("This build does not know version " + rules.version() + " of the rules. Its nodes stop at the"

@@ -114,6 +114,8 @@ public final class RosterCommand extends CommandGroup {
         var csv = new CsvOutput(Terminal.out(), "parameter", "value");
         for (Parameter parameter : Parameter.values())
             csv.row(parameter, roster.parameters().get(parameter));
+        var closing = roster.parameters().calendar().closing();
+        if (closing != null) csv.row("day_close", closing.label());
         if (state == null) return;
         csv.row("rules_version", state.rules().version());
         csv.row("rules_from_height", state.rules().fromHeight());

@@ -46,6 +46,7 @@ import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.RosterProof;
+import meridian.protocol.roster.DayCalendar;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.stage.StageTotals;
 import meridian.protocol.wire.Bytes;
@@ -382,6 +383,12 @@ public final class Gateway implements Receiver {
     /// The supply, the business day and ledger time.
     public CompletableFuture<LedgerFacts> facts(long minHeight, Duration timeout) {
         return read(minHeight, timeout, (floor, deadline) -> engine.reads.facts(floor, hasCaller, deadline));
+    }
+
+    /// The dates of business days, and when they close.
+    public CompletableFuture<DayCalendar> calendar(long minHeight, Duration timeout) {
+        return read(minHeight, timeout, engine.rosters::from)
+                .thenApply(roster -> roster.parameters().calendar());
     }
 
     /// Makes a spare or superseded gateway the bank's writer, and completes once it is. Writes made meanwhile wait.

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
@@ -92,6 +94,11 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
         book.awaitEndOf(day, patience);
         Totals kept = book.use(closed.lineage, index -> index.closed(day));
         return (kept != null ? kept : read(closed, _ -> {})).positions(closed.now.height());
+    }
+
+    /// Empty for a day that was never open under a schedule.
+    public Optional<LocalDate> dateOf(Day day) {
+        return await(gateway.withOwnFloor().calendar(day.asOf(), patience)).dateOf(day.number());
     }
 
     /// Ledger time in the day's last block. It is proven through the vote that closed the day, so it is

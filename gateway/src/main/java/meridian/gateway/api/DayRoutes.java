@@ -76,12 +76,12 @@ final class DayRoutes {
         return run(call, days -> {
             Statement statement = days.statement(day, only);
             return answer(
-                    call,
-                    statement,
-                    kind,
-                    only,
-                    () -> date != null ? date : LocalDate.ofInstant(days.timeOfClose(statement.day()), ZoneOffset.UTC));
+                    call, statement, kind, only, () -> date != null ? date : bookingDateOf(statement.day(), days));
         });
+    }
+
+    private static LocalDate bookingDateOf(Day day, BusinessDays days) {
+        return days.dateOf(day).orElseGet(() -> LocalDate.ofInstant(days.timeOfClose(day), ZoneOffset.UTC));
     }
 
     /// Null for CSV.
@@ -161,6 +161,11 @@ final class DayRoutes {
             var json = Json.object()
                     .put("bank", call.tenant().name())
                     .put("day", day)
+                    .put(
+                            "date",
+                            days.dateOf(positions.day())
+                                    .map(LocalDate::toString)
+                                    .orElse(null))
                     .put("first_height", positions.day().firstHeight())
                     .put("last_height", positions.day().lastHeight());
             put(json, positions.total(), spelling)

@@ -1,14 +1,20 @@
 package meridian.gateway.api;
 
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
+import meridian.client.LedgerFacts;
 import meridian.gateway.access.Scope;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.RosterFile;
+import meridian.protocol.roster.DayCalendar;
 import meridian.server.http.Response;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Accounts, funding, holds and the business day: every kind of operation, and the ledger's certified totals.
 final class LedgerRoutes {
@@ -58,15 +64,27 @@ final class LedgerRoutes {
 
     private static CompletionStage<Response> facts(Call call) {
         var genesis = call.gateway().genesis();
-        return call.answer(call.gateway().facts(call.minHeight(), call.readTimeout()), facts -> {
-            var json = Json.object()
-                    .put("currency", genesis.currency())
-                    .put("supply", Amount.format(facts.supply(), genesis.decimals()))
-                    .put("day", facts.day())
-                    .put("voted_day", facts.votedDay())
-                    .put("time_ms", facts.timeMillis())
-                    .put("as_of", facts.height());
-            return Response.json(200, json);
-        });
+        Duration timeout = call.readTimeout();
+        var dated = call.gateway()
+                .facts(call.minHeight(), timeout)
+                .thenCompose(facts -> call.gateway()
+                        .withOwnFloor()
+                        .calendar(facts.height(), timeout)
+                        .thenApply(calendar -> toJson(facts, calendar, genesis)));
+        return call.answer(dated, json -> Response.json(200, json));
+    }
+
+    private static ObjectNode toJson(LedgerFacts facts, DayCalendar calendar, Genesis genesis) {
+        return Json.object()
+                .put("currency", genesis.currency())
+                .put("supply", Amount.format(facts.supply(), genesis.decimals()))
+                .put("day", facts.day())
+                .put(
+                        "date",
+                        calendar.dateOf(facts.day()).map(LocalDate::toString).orElse(null))
+                .put("closes_ms", calendar.closingMillisOf(facts.day()).orElse(null))
+                .put("voted_day", facts.votedDay())
+                .put("time_ms", facts.timeMillis())
+                .put("as_of", facts.height());
     }
 }

@@ -849,6 +849,7 @@ components:
         issued: { type: string }
         redeemed: { type: string }
         pairs: { type: array, items: { $ref: "#/components/schemas/PairPosition" } }
+        date: { type: [string, "null"], format: date, description: "The day's date, if it had a schedule." }
         as_of: { type: integer, format: int64 }
     Ledger:
       type: object
@@ -858,6 +859,8 @@ components:
         currency: { type: string }
         supply: { $ref: "#/components/schemas/Amount" }
         day: { type: integer, format: int64, description: The business day that is open. }
+        date: { type: [string, "null"], format: date, description: "That day's date, if it has had a schedule." }
+        closes_ms: { type: [integer, "null"], format: int64, description: "The ledger time at which it closes, or null if votes close it." }
         voted_day: { type: integer, format: int64, description: "The last day that this bank voted to close, or 0." }
         time_ms: { type: integer, format: int64 }
         as_of: { type: integer, format: int64 }

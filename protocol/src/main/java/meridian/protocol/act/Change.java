@@ -13,6 +13,7 @@ import meridian.protocol.genesis.BankDescription;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.ClosingTime;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Parameter;
@@ -21,6 +22,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// What a proposal does.
 public sealed interface Change extends Writable {
@@ -38,6 +40,7 @@ public sealed interface Change extends Writable {
             .with(11, MoveNode.class, in -> new MoveNode(Names.read(in), Address.read(in)))
             .with(12, RestNode.class, in -> new RestNode(Names.read(in), in.bool()))
             .with(20, Resize.class, in -> new Resize(in.u8()))
+            .with(21, ScheduleDays.class, in -> new ScheduleDays(in.optional(ClosingTime::read)))
             .with(15, AdmitBanks.class, in -> new AdmitBanks(in.list(Roster.MAX_BANKS, BankDescription::read)))
             .with(16, SetClass.class, in -> new SetClass(Names.read(in), in.bool()))
             .with(17, SetQuotas.class, in -> new SetQuotas(Names.read(in), Quotas.read(in)))
@@ -160,6 +163,19 @@ public sealed interface Change extends Writable {
         @Override
         public void write(Writer out) {
             out.text(bank).bool(governs);
+        }
+    }
+
+    /// With null, votes close the day again.
+    record ScheduleDays(@Nullable ClosingTime closing) implements Change {
+        @Override
+        public String describe() {
+            return "close each business day " + (closing == null ? "by the banks' votes" : "at " + closing.describe());
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.optional(closing);
         }
     }
 

@@ -41,7 +41,9 @@ public enum Outcome {
     /// The consortium has suspended the payee's bank, which could not return the money. From version 3 of the rules.
     PAYEE_BANK_SUSPENDED,
     /// A participant approved funding, or voted to close the day. From version 3 of the rules.
-    NOT_A_GOVERNOR;
+    NOT_A_GOVERNOR,
+    /// A vote to close a day that closes by itself. From version 3 of the rules.
+    DAY_IS_SCHEDULED;
 
     private static final Outcome[] BY_CODE = values();
 

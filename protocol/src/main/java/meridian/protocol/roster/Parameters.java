@@ -2,6 +2,7 @@ package meridian.protocol.roster;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,7 +12,14 @@ import meridian.protocol.wire.Writer;
 
 /// The parameters that have been set. One that a later version adds has its default until governance sets it, so
 /// adding it changes no hash.
-public record Parameters(SortedMap<String, Long> values) implements Writable {
+public record Parameters(SortedMap<String, Long> values, DayCalendar calendar) implements Writable {
+    /// The name of a last entry, which has the calendar in place of a number.
+    private static final String CALENDAR = "calendar";
+
+    public Parameters(SortedMap<String, Long> values) {
+        this(values, DayCalendar.NONE);
+    }
+
     public Parameters {
         values.forEach((name, value) -> Parameter.named(name).check(value));
         values = Collections.unmodifiableSortedMap(new TreeMap<>(values));
@@ -33,13 +41,18 @@ public record Parameters(SortedMap<String, Long> values) implements Writable {
     public Parameters with(Parameter parameter, long value) {
         var changed = new TreeMap<>(values);
         changed.put(parameter.toString(), value);
-        return new Parameters(changed);
+        return new Parameters(changed, calendar);
+    }
+
+    public Parameters with(DayCalendar other) {
+        return new Parameters(values, other);
     }
 
     public static Parameters read(Reader in) {
         var values = new TreeMap<String, Long>();
-        for (int left = in.count(Parameter.values().length); left > 0; left--) {
+        for (int left = in.count(Parameter.values().length + 1); left > 0; left--) {
             String name = Names.read(in);
+            if (left == 1 && name.equals(CALENDAR)) return new Parameters(values, DayCalendar.read(in));
             require(values.isEmpty() || values.lastKey().compareTo(name) < 0, "parameters are out of order");
             values.put(name, in.u64());
         }
@@ -48,6 +61,9 @@ public record Parameters(SortedMap<String, Long> values) implements Writable {
 
     @Override
     public void write(Writer out) {
-        out.list(values.entrySet(), (o, entry) -> o.text(entry.getKey()).u64(entry.getValue()));
+        var entries = new ArrayList<Writable>();
+        values.forEach((name, value) -> entries.add(each -> each.text(name).u64(value)));
+        if (!calendar.isNone()) entries.add(last -> last.text(CALENDAR).put(calendar));
+        out.list(entries);
     }
 }

@@ -345,6 +345,7 @@ public final class Ledger {
                 isInDoubt = false;
             }
         }
+        next = next.onDay(state.rules().day(), block.header().timeMillis());
         state.adopt(next);
 
         boolean isRooted = RootSchedule.isRooted(block, before.commit().timeMillis());

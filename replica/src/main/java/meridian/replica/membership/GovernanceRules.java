@@ -130,6 +130,9 @@ final class GovernanceRules {
             case Change.RemoveNode(var node) -> roster.without(roster.requireNode(node));
             case Change.SetParameter(var parameter, var value) ->
                 AdmissionRules.bounded(draft, roster.with(roster.parameters().with(parameter, value)));
+            case Change.ScheduleDays(var closing) ->
+                roster.with(
+                        roster.parameters().with(roster.parameters().calendar().with(closing)));
             case Change.Resize(var seats) -> {
                 SizeRules.order(draft, seats);
                 yield roster;

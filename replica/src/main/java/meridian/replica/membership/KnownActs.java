@@ -66,7 +66,7 @@ final class KnownActs {
             case Change.AdmitBanks _, Change.SetClass _, Change.SetQuotas _ -> AFTER_THE_SWITCH;
             case Change.OfDescription described -> described.bank().treasuryKey() == null ? 1 : 2;
             case Change.SetParameter set -> FIRST_PARAMETERS.contains(set.parameter()) ? 1 : 2;
-            case Change.Resize _ -> AFTER_THE_SWITCH;
+            case Change.Resize _, Change.ScheduleDays _ -> AFTER_THE_SWITCH;
             case Change.SuspendBank _,
                     Change.AddNode _,
                     Change.RemoveNode _,

@@ -21,6 +21,7 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.DayCalendar;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.roster.SeatOrder;
 import meridian.protocol.wire.Bytes;
@@ -108,6 +109,14 @@ public final class MembershipState implements Writable {
         MembershipState state = switches ? switched(new Moment(block.height(), block.timeMillis())) : this;
         for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block, block.version());
         return switches || block.followsVersionOne() ? state.withEpochEndedBy(block) : state;
+    }
+
+    /// Dates the day that is open after a block, if that block's acts have begun or ended a schedule.
+    public MembershipState onDay(long openDay, long timeMillis) {
+        DayCalendar ordered = roster.parameters().calendar();
+        if (ordered.isSettled()) return this;
+        Roster dated = roster.with(roster.parameters().with(ordered.on(openDay, timeMillis)));
+        return new MembershipState(domain, dated, records, agents);
     }
 
     /// The switch happens in the first block that an earlier release refuses to execute, and not in the one before. So

@@ -129,6 +129,7 @@ class AdmissionRulesTest {
                 new Change.AdmitBank(banks(1, PARTICIPANT).getFirst()),
                 new Change.AdmitBanks(banks(1, Charter.EQUAL)),
                 new Change.SetClass("B14", false),
+                new Change.ScheduleDays(null),
                 new Change.SetQuotas("B14", Quotas.OF_A_PARTICIPANT)))
             c.assertRefused("needs version 3", agreed(change));
         banks(52, Charter.EQUAL).forEach(bank -> assertTrue(c.execute(1, agreed(new Change.AdmitBank(bank)))));

@@ -63,7 +63,9 @@ class ExecutionTest {
         }
         // The traffic never repeats an id, and all its banks govern. The simulator's plot `participants`
         // compares the refusal of a participant's vote with the model.
-        assertEquals(EnumSet.complementOf(EnumSet.of(Outcome.HOLD_EXISTS, Outcome.NOT_A_GOVERNOR)), seen);
+        assertEquals(
+                EnumSet.complementOf(EnumSet.of(Outcome.HOLD_EXISTS, Outcome.NOT_A_GOVERNOR, Outcome.DAY_IS_SCHEDULED)),
+                seen);
     }
 
     @Test

@@ -113,7 +113,7 @@ public final class Reads implements Guests.Lookups {
         return lastAsked.answer;
     }
 
-    private CompletableFuture<Head> headFrom(long least, long deadlineNanos) {
+    CompletableFuture<Head> headFrom(long least, long deadlineNanos) {
         return head(new Question.Head(least, false), queries.routeFor(least, 1), deadlineNanos);
     }
 

@@ -131,6 +131,15 @@ public final class Rosters {
                 .thenApply(_ -> Objects.requireNonNull(proof).get());
     }
 
+    /// A roster of this height or a later one. It costs a fetch only if the roster has changed.
+    public CompletableFuture<Roster> from(long minHeight, long deadlineNanos) {
+        return reads.headFrom(floor.leastState(minHeight), deadlineNanos)
+                .thenCompose(head -> once(
+                        head.proof().summary().membership().equals(membership),
+                        head.anchor().commit().height(),
+                        deadlineNanos));
+    }
+
     /// Returns the page once the roster names every bank in it.
     public CompletableFuture<Feed> named(Feed page, long deadlineNanos) {
         int highest = 0;

@@ -121,7 +121,7 @@ public final class Rules {
         approvals.lapse(law.timeMs());
         RecordTree held = law.isFirstVersion() ? null : accounts.compactHeld(holds.count());
         if (held != null) trees.put(Table.HELD, held);
-        Effects effects = postings.effects(expired, businessDay.closeIfAgreed(law));
+        Effects effects = postings.effects(expired, businessDay.closeIfDue(law));
         return law.version() >= NewForms.RULES ? effects.at(law.timeMs()) : effects;
     }
 
