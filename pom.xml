@@ -23,7 +23,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <native.os>linux</native.os>
     <native.arch>x86_64</native.arch>
-    <!-- RocksDB has a jar of its own for this platform. Any other takes the one that holds all fifteen. -->
+    <!-- RocksDB has a smaller jar for this platform. Any other takes the one that holds all fifteen. -->
     <rocksdb.classifier>linux64</rocksdb.classifier>
     <netty.version>4.2.21.Final</netty.version>
     <slf4j.version>2.0.20</slf4j.version>
