@@ -41,9 +41,9 @@ public final class FloorWatch implements AutoCloseable {
 
         void show() {
             Tags tags = Tags.of("bank", floor.bank(), "account", floor.account());
-            metrics.gauge("account.floor", "That the bank has set", tags, () -> inCurrency(least));
-            metrics.gauge("account.available", "What it could pay when last read", tags, () -> available);
-            metrics.gauge(
+            metrics.gaugeIfAbsent("account.floor", "That the bank has set", tags, () -> inCurrency(least));
+            metrics.gaugeIfAbsent("account.available", "What it could pay when last read", tags, () -> available);
+            metrics.gaugeIfAbsent(
                     "account.age.seconds", "Since it was read", tags, () -> (System.nanoTime() - readNanos) / 1e9);
         }
 

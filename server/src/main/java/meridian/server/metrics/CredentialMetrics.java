@@ -51,7 +51,7 @@ public final class CredentialMetrics {
     }
 
     private void showCaller(Subject subject) {
-        metrics.gauge(
+        metrics.gaugeIfAbsent(
                 "tls.caller.expiry.timestamp.seconds",
                 "Of the certificate that a caller last showed",
                 Tags.of(partyTag, subject.party(), "subject", subject.name()),

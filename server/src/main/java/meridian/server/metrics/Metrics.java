@@ -75,6 +75,12 @@ public final class Metrics {
                 .register(registry);
     }
 
+    /// The same, unless that series is there already.
+    public void gaugeIfAbsent(String name, String help, Tags tags, DoubleSupplier value) {
+        var id = new Meter.Id("meridian." + name, tags, null, null, Meter.Type.GAUGE);
+        if (sources.putIfAbsent(id, value) == null) gauge(name, help, tags, value);
+    }
+
     public void counter(String name, String help, Tags tags, DoubleSupplier total) {
         var counter = FunctionCounter.builder("meridian." + name, total, DoubleSupplier::getAsDouble)
                 .description(help)

@@ -14,7 +14,7 @@ public final class Reload {
     private FileStamps taken = FileStamps.UNREAD;
     private volatile @Nullable StartupException refusal;
 
-    /// `takeUp` refuses with a [StartupException].
+    /// Whatever `takeUp` throws is a refusal, since no edit of a file may stop a process that pays.
     public void ifChanged(List<Path> files, Runnable takeUp) {
         FileStamps now = FileStamps.of(files);
         StartupException before = refusal;
@@ -23,7 +23,10 @@ public final class Reload {
             takeUp.run();
             taken = now;
             refusal = null;
-        } catch (StartupException e) {
+        } catch (RuntimeException failure) {
+            StartupException e = failure instanceof StartupException named
+                    ? named
+                    : new StartupException("bad_settings", files + ": " + failure);
             if (before == null || !Objects.equals(before.getMessage(), e.getMessage()))
                 LOG.log(Level.WARNING, "cannot reload: " + e.getMessage());
             refusal = e;

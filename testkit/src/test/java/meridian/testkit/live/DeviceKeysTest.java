@@ -1,5 +1,8 @@
 package meridian.testkit.live;
 
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.statuses;
+import static meridian.testkit.iso.IsoDocuments.transaction;
 import static meridian.testkit.live.LiveCluster.eventually;
 import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,6 +14,7 @@ import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -117,6 +121,43 @@ class DeviceKeysTest {
         }
         eventually("the node tells", () -> cluster.metricsOf("core-1").contains("available{key=\"identity\"} 1"));
         awaitPayment();
+    }
+
+    @Test
+    void aVerdictThatCannotBeSignedLeavesATrueOutcomeAndTheNextMessageIsPaid() throws Exception {
+        var before = new BigDecimal(cluster.balance("B01-9"));
+        String unsigned;
+        try {
+            unsigned = outcomeIfAccepted("fail");
+        } finally {
+            token.behave("");
+        }
+        assertEquals("RJCT AB05", unsigned);
+        awaitPayment();
+
+        eventually("one is paid in time", () -> outcomeIfAccepted("").equals("ACSC"));
+        assertEquals(before.add(BigDecimal.ONE), new BigDecimal(cluster.balance("B01-9")));
+    }
+
+    /// The payee's device has the fault from when the offer has come.
+    private static String outcomeIfAccepted(String fault) throws Exception {
+        UUID id = UUID.randomUUID();
+        cluster.get("B01", "/v1/inbox?timeout_ms=500");
+        String message = pacs008("M", transaction(id, "B02-9", "B01-9", "1.00"))
+                .replace("2027-01-05T09:00:00Z", Instant.now().toString());
+        eventually("the offer comes", () -> {
+            cluster.postForText("B02", "/v1/messages?timeout_ms=50", message);
+            return cluster.get("B01", "/v1/inbox?timeout_ms=200")
+                    .json()
+                    .toString()
+                    .contains(id.toString());
+        });
+        token.behave(fault);
+        String verdict = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>" + id
+                + "</OrgnlUETR><TxSts>ACCP</TxSts></TxInfAndSts></FIToFIPmtStsRpt>";
+        cluster.postForText("B01", "/v1/messages", verdict);
+        return statuses(cluster.postForText("B02", "/v1/messages?timeout_ms=30000", message))
+                .getFirst();
     }
 
     @Test
