@@ -36,13 +36,14 @@ public record WitnessSettings(
                 Reported.LATEST);
     }
 
+    /// For a gateway's own, which holds only its last results: see [WitnessPool].
     public static WitnessSettings gateway() {
         return new WitnessSettings(
                 Duration.ofMillis(100),
                 Duration.ofMillis(200),
                 Duration.ofMillis(800),
                 Duration.ofSeconds(60),
-                4 << 20,
+                32 << 10,
                 32,
                 Reported.EVERY);
     }
