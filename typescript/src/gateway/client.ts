@@ -117,7 +117,14 @@ function ifShed(call: Promise<unknown>, refusal: unknown): Promise<unknown> {
 
 const UNSENT = new Set(["refused", "unknown", "conflict", "invalid", "expired"]);
 
-const UNSERVED = new Set(["no_quorum", "not_the_writer", "stopped", "key_not_in_force", "key_unavailable", "chain_stuck"]);
+const UNSERVED = new Set([
+  "no_quorum",
+  "not_the_writer",
+  "stopped",
+  "key_not_in_force",
+  "key_unavailable",
+  "chain_stuck",
+]);
 
 const higher = (one: bigint, other: bigint) => (one > other ? one : other);
 
