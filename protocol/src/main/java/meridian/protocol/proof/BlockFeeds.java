@@ -3,8 +3,10 @@ package meridian.protocol.proof;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Hash;
@@ -33,26 +35,38 @@ public final class BlockFeeds {
 
     /// The same from the block's batches alone.
     public static BlockFeeds of(List<? extends BankOperations> batches, BlockResults results) {
-        var entries = new TreeMap<Integer, Writer>();
-        list(
-                batches,
-                results,
-                (bank, bytes, length) ->
-                        entries.computeIfAbsent(bank, _ -> new Writer()).raw(bytes, 0, length));
+        return of(sections(batches, results), results);
+    }
+
+    /// The same from its [#sections].
+    public static BlockFeeds of(SortedMap<Integer, FeedSection> sections, BlockResults results) {
         List<FeedResults.Extended> extended = results.feeds().extended();
         List<Integer> banks = extended.stream().map(FeedResults.Extended::bank).toList();
-        require(banks.equals(List.copyOf(entries.keySet())), "the feeds do not match their entries");
+        require(banks.equals(List.copyOf(sections.keySet())), "the feeds do not match their entries");
         var heads = new ArrayList<Hash>();
         for (var feed : extended) {
-            var packed =
-                    new Bytes(Objects.requireNonNull(entries.get(feed.bank())).toBytes());
-            heads.add(new FeedSection(results.height(), packed)
+            heads.add(Objects.requireNonNull(sections.get(feed.bank()))
                     .extend(feed.bank(), feed.before())
                     .hash());
         }
         var tree = Merkle.of(heads);
         require(results.summary().feeds().equals(new TreeRoot(heads.size(), tree.root())), "the feeds do not match");
         return new BlockFeeds(results, tree);
+    }
+
+    /// The entries of every bank that has any, without hashing.
+    public static SortedMap<Integer, FeedSection> sections(
+            List<? extends BankOperations> batches, BlockResults results) {
+        var entries = new HashMap<Integer, Writer>();
+        list(
+                batches,
+                results,
+                (bank, bytes, length) ->
+                        entries.computeIfAbsent(bank, _ -> new Writer()).raw(bytes, 0, length));
+        var sections = new TreeMap<Integer, FeedSection>();
+        entries.forEach(
+                (bank, packed) -> sections.put(bank, new FeedSection(results.height(), new Bytes(packed.toBytes()))));
+        return sections;
     }
 
     /// One bank's entries, without hashing. Empty unless [FeedResults#positionOf] finds the bank.

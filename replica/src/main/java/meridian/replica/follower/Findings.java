@@ -5,10 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import meridian.protocol.message.Finding;
 import meridian.protocol.proof.BankProof;
-import meridian.protocol.proof.BlockFeeds;
 import meridian.protocol.proof.FeedHead;
 import meridian.protocol.proof.FeedPage;
-import meridian.protocol.proof.FeedResults;
 import meridian.protocol.proof.FeedSection;
 import meridian.protocol.proof.ProvenBlock;
 import meridian.replica.storage.OpenBlock;
@@ -57,24 +55,21 @@ final class Findings {
         int bank = state.bank();
         var sections = new ArrayList<FeedSection>();
         FeedHead start = null;
-        StoredBlock.Fields last = null;
+        OpenBlock last = null;
         int bytes = 0;
-        for (OpenBlock open : blocks) {
+        for (OpenBlock block : blocks) {
             if (bytes >= Finding.Chain.PAGE_BYTES || sections.size() == FeedPage.MAX_SECTIONS) break;
-            StoredBlock.Fields block = StoredBlock.fieldsIn(open.record());
-            FeedResults feeds = block.results().feeds();
-            FeedHead before = feeds.extended().get(feeds.positionOf(bank)).before();
+            FeedHead before = block.feeds().before(bank);
             if (last == null ? before.height() >= fromHeight : before.height() != last.height()) break;
             if (start == null) start = before;
-            sections.add(BlockFeeds.section(block.batches(), block.results(), bank));
+            sections.add(block.feeds().sectionOf(bank));
             bytes += sections.getLast().packed().size();
             last = block;
         }
         if (start == null || last == null) return Optional.empty();
         boolean reachesEnd = last.height() == state.state().feed().height();
-        FeedPage.End end = reachesEnd
-                ? new FeedPage.InState(state)
-                : BlockFeeds.of(last.batches(), last.results()).endFor(bank);
+        FeedPage.End end =
+                reachesEnd ? new FeedPage.InState(state) : last.feeds().endFor(bank);
         var page = new Finding.Feed(new FeedPage(bank, start, sections, end));
         return Optional.of(new Found(reachesEnd ? stateHeight : last.height(), page));
     }

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /// The log as gateways' questions read it. When the ledger is late, every bank asks about the same last blocks at once,
 /// so those are read once for all. Nothing is kept while nobody asks. Confined to the storage loop.
 final class OpenBlocks implements BlockReader {
-    /// Nearly four seconds at 200,000 transfers a second.
-    private static final long MAX_BYTES = 64L << 20;
+    /// Of records, which are nearly three seconds at 200,000 transfers a second. Picked apart, they take up to four
+    /// times that.
+    private static final long MAX_BYTES = 48L << 20;
 
     /// A walk through older history would only fill the heap.
     private static final int NEWEST_HEIGHTS = 4096;

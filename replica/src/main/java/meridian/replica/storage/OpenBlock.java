@@ -23,6 +23,7 @@ public final class OpenBlock {
     private final byte[] record;
     private @Nullable List<Place> places;
     private @Nullable List<ResultProof> proofs;
+    private @Nullable OpenFeeds feeds;
 
     public OpenBlock(byte[] record) {
         this.record = record;
@@ -61,6 +62,11 @@ public final class OpenBlock {
                 .filter(proof -> proof.result().equals(result))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    public OpenFeeds feeds() {
+        if (feeds == null) feeds = new OpenFeeds(record);
+        return feeds;
     }
 
     /// Decodes all of it, at each call.

@@ -110,6 +110,13 @@ class PackedBlocksTest {
                                 .flatMap(record -> new OpenBlock(record).batchesOf(bank).stream())
                                 .toList(),
                         PackedBlocks.batchesOf(bank, frame)));
+        records.forEach(PackedBlocksTest::assertReadersGetTheSameTogetherAsAlone);
+    }
+
+    private static void assertReadersGetTheSameTogetherAsAlone(byte[] record) {
+        var shared = new OpenBlock(record).feeds();
+        for (var feed : StoredBlock.resultsIn(record).feeds().extended())
+            assertEquals(new OpenBlock(record).feeds().sectionOf(feed.bank()), shared.sectionOf(feed.bank()));
     }
 
     /// @param certifier null for a block without a certificate
