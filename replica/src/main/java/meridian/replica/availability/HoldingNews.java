@@ -2,6 +2,7 @@ package meridian.replica.availability;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.HoldingChanges;
@@ -41,7 +42,8 @@ public final class HoldingNews {
     private static HoldingChanges changes(List<Long> before, List<Long> held) {
         var moved = new ArrayList<HoldingChanges.OfBank>();
         for (int bank = 0; bank < held.size(); bank++) {
-            if (!held.get(bank).equals(before.get(bank))) moved.add(new HoldingChanges.OfBank(bank, held.get(bank)));
+            if (!Objects.equals(held.get(bank), before.get(bank)))
+                moved.add(new HoldingChanges.OfBank(bank, held.get(bank)));
         }
         return new HoldingChanges(moved);
     }

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
@@ -43,6 +42,10 @@ public final class BatchPool {
     /// Every bank that has a batch here, and some that lately had.
     private final BitSet waiting = new BitSet();
 
+    /// Each bank's [BankQueue#reach], but for those in `moved`.
+    private final List<Long> reaches = new ArrayList<>();
+
+    private final BitSet moved = new BitSet();
     private Heads ordered = new Heads(List.of());
 
     /// Whether checking another of this bank's batches would be wasted. Safe on any thread.
@@ -54,6 +57,7 @@ public final class BatchPool {
     /// Admits a batch whose key is in force and whose signature is valid.
     public boolean add(Pooled pooled, Source source) {
         waiting.set(pooled.batch().bank());
+        moved.set(pooled.batch().bank());
         boolean added = queue(pooled.batch().bank()).add(pooled, source);
         if (heapBytes() <= MAX_HEAP_BYTES) return added;
         makeRoom(pooled.arrivedNanos());
@@ -71,6 +75,7 @@ public final class BatchPool {
         });
         long assuredBytes = MAX_HEAP_BYTES / 2 / holders.size();
         while (heapBytes() > MAX_HEAP_BYTES - SLACK_BYTES) {
+            moved.set(holders.element().bank);
             BankQueue queue = holders.remove().queue;
             if (queue.heapBytes() > assuredBytes) queue.shrinkTo(assuredBytes);
         }
@@ -114,7 +119,11 @@ public final class BatchPool {
 
     /// For each bank, the sequence up to which its chain goes on here without a gap.
     public List<Long> reach(int banks) {
-        return IntStream.range(0, banks).mapToObj(bank -> queue(bank).reach()).toList();
+        while (reaches.size() < Math.max(banks, moved.length())) reaches.add(0L);
+        for (int bank = moved.nextSetBit(0); bank >= 0; bank = moved.nextSetBit(bank + 1))
+            reaches.set(bank, queue(bank).reach());
+        moved.clear();
+        return new ArrayList<>(reaches.subList(0, banks));
     }
 
     /// The sequence up to which one bank's chain goes on here from this head.
@@ -125,7 +134,9 @@ public final class BatchPool {
     /// Drops the batches whose positions are taken.
     public void ordered(Heads heads) {
         for (int bank = 0; bank < heads.byBank().size(); bank++) {
-            if (!heads.of(bank).equals(ordered.of(bank))) queue(bank).ordered(heads.of(bank));
+            if (heads.of(bank).equals(ordered.of(bank))) continue;
+            queue(bank).ordered(heads.of(bank));
+            moved.set(bank);
         }
         ordered = heads;
     }
