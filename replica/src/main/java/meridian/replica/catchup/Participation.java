@@ -35,7 +35,7 @@ final class Participation {
         this.loop = loop;
         this.fetcher = fetcher;
         this.voting = voting;
-        this.stance = new Stance(loop.nanoTime());
+        this.stance = new Stance(context::isMember, loop.nanoTime());
     }
 
     /// Any thread.

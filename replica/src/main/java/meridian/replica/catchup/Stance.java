@@ -3,6 +3,7 @@ package meridian.replica.catchup;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Whether a node takes part in ordering, or stands aside and follows certified blocks as a standby does.
@@ -34,6 +35,7 @@ final class Stance {
     /// The first is the newest that is old enough to be due.
     private final Deque<Known> known = new ArrayDeque<>();
 
+    private final BooleanSupplier isMember;
     private boolean isAside;
     private @Nullable Long listeningSinceNanos;
     private long changedNanos;
@@ -43,7 +45,8 @@ final class Stance {
     private long heightSum;
     private long movedNanos;
 
-    Stance(long nowNanos) {
+    Stance(BooleanSupplier isMember, long nowNanos) {
+        this.isMember = isMember;
         changedNanos = doubtedNanos = nowNanos - LONGEST_REST_NANOS;
     }
 
@@ -57,13 +60,14 @@ final class Stance {
         boolean catchUpWorks = nowNanos - movedNanos < STUCK_NANOS;
         boolean trails = ownHeight < dueHeight && catchUpWorks;
         boolean ledgerMoves = certifiedHeight > dueHeight;
+        boolean mustListen = ledgerMoves && isMember.getAsBoolean();
         if (!isAside) {
             if (trails && (isFar || (isStrained && certifiedHeight - ownHeight > FEW_BLOCKS))) standAside(nowNanos);
         } else if (trails) {
             if (isFar || isStrained) listeningSinceNanos = null;
-        } else if (ledgerMoves && listeningSinceNanos == null) {
+        } else if (mustListen && listeningSinceNanos == null) {
             if (nowNanos - changedNanos >= restNanos) listeningSinceNanos = nowNanos;
-        } else if (!ledgerMoves || hasListened(nowNanos)) {
+        } else if (!mustListen || hasListened(nowNanos)) {
             isAside = false;
             listeningSinceNanos = null;
             returnedHeight = ownHeight;

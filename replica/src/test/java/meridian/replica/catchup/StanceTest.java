@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class StanceTest {
     private static final int STEP_MILLIS = 50;
 
-    private final Stance stance = new Stance(0);
+    private final Stance stance = new Stance(() -> true, 0);
     private long millis;
     private long certified = 100;
     private boolean isStrained = true;
