@@ -31,15 +31,16 @@ public final class SharedWork {
     public static void run(int parts, IntConsumer part) {
         if (parts == 0) return;
         var work = new SharedWork(parts, part);
-        int helpers = Math.min(parts - 1, POOL.getParallelism());
-        for (int i = 0; i < helpers; i++) POOL.execute(work::takeParts);
-        work.takeParts();
+        work.takeParts(POOL.getParallelism());
         work.finished.join();
         work.throwFailure();
     }
 
-    private void takeParts() {
-        for (int index = next.getAndIncrement(); index < parts; index = next.getAndIncrement()) {
+    /// Each thread wakes only the next, so there are no more of them than find a core in time.
+    private void takeParts(int helpers) {
+        int first = next.getAndIncrement();
+        if (helpers > 0 && first + 1 < parts) POOL.execute(() -> takeParts(helpers - 1));
+        for (int index = first; index < parts; index = next.getAndIncrement()) {
             try {
                 part.accept(index);
             } catch (RuntimeException | Error e) {

@@ -4,7 +4,8 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 
 /// The binary Merkle tree of RFC 6962: leaves are hashed behind a 0 byte, inner nodes behind a 1, and a node without
 /// a sibling moves up unchanged. The root does not fix the number of leaves, so whatever is signed must state it.
@@ -31,9 +32,14 @@ public final class Merkle {
     }
 
     /// A tree with these leaves replaced. Only their paths are hashed, and this tree stays as it is.
-    public Merkle with(BitSet replaced, IntFunction<Hash> leafHash) {
+    ///
+    /// @param leafHashes the new ones, side by side
+    public Merkle with(BitSet replaced, byte[] leafHashes) {
         var next = new Merkle(this);
-        replaced.stream().forEach(leaf -> leafHash.apply(leaf).copyTo(next.levels.getFirst(), leaf * Hash.BYTES));
+        for (int leaf = replaced.nextSetBit(0), at = 0;
+                leaf >= 0;
+                leaf = replaced.nextSetBit(leaf + 1), at += Hash.BYTES)
+            System.arraycopy(leafHashes, at, next.levels.getFirst(), leaf * Hash.BYTES, Hash.BYTES);
         var hasher = Sha256.bulk();
         BitSet changed = replaced;
         for (int level = 1; level < levels.size(); level++) {
@@ -90,6 +96,19 @@ public final class Merkle {
 
     public static Hash leaf(byte[] content) {
         return hash(LEAF, content);
+    }
+
+    /// The [#leaf] of each value's encoding, side by side.
+    public static byte[] leavesOf(List<? extends Writable> values) {
+        var hasher = Sha256.bulk();
+        var leaves = new byte[values.size() * Hash.BYTES];
+        var out = new Writer();
+        for (int i = 0; i < values.size(); i++) {
+            values.get(i).write(out.clear());
+            leafInto(hasher, out.view().array(), 0, out.size(), leaves, i * Hash.BYTES);
+        }
+        hasher.flush();
+        return leaves;
     }
 
     /// Asks the hasher for a [#leaf].

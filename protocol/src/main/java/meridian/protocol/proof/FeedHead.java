@@ -14,8 +14,16 @@ public record FeedHead(long height, Hash hash) implements Writable {
     ///
     /// @param entriesHash the SHA-256 of the entries' bytes
     public FeedHead after(int bank, long nextHeight, Hash entriesHash) {
-        var link = new Writer(96).u16(bank).u64(nextHeight).put(this).put(entriesHash);
-        return new FeedHead(nextHeight, Merkle.leaf(link.toBytes()));
+        return new FeedHead(
+                nextHeight, Merkle.leaf(link(bank, nextHeight, entriesHash).encoded()));
+    }
+
+    /// What [#after] hashes.
+    public Writable link(int bank, long nextHeight, Hash entriesHash) {
+        return out -> {
+            write(out.u16(bank).u64(nextHeight));
+            entriesHash.write(out);
+        };
     }
 
     public static FeedHead read(Reader in) {

@@ -105,6 +105,12 @@ public final class Writer {
         return this;
     }
 
+    /// Starts again in the same buffer, which spoils every [#view] so far.
+    public Writer clear() {
+        size = 0;
+        return this;
+    }
+
     public int size() {
         return size;
     }

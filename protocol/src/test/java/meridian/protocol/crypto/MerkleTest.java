@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.protocol.wire.Writer;
 import org.junit.jupiter.api.Test;
 
 class MerkleTest {
@@ -40,7 +41,9 @@ class MerkleTest {
                 var replaced = BitSet.valueOf(new long[] {subset});
                 var after = new ArrayList<>(before);
                 replaced.stream().forEach(i -> after.set(i, Merkle.leaf(new byte[] {1, (byte) i})));
-                Merkle next = tree.with(replaced, after::get);
+                var hashes = new Writer();
+                replaced.stream().mapToObj(after::get).forEach(hashes::put);
+                Merkle next = tree.with(replaced, hashes.toBytes());
                 assertEquals(byDefinition(after), next.root());
                 assertEquals(Merkle.of(after).path(size / 2), next.path(size / 2));
             }

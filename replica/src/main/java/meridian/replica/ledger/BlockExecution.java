@@ -2,6 +2,8 @@ package meridian.replica.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
@@ -23,8 +25,11 @@ import meridian.protocol.proof.ResultsSummary;
 import meridian.protocol.proof.TreeRoot;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.protocol.wire.Writable;
 import meridian.replica.ledger.rules.Banks;
 import meridian.replica.ledger.rules.Law;
+import meridian.replica.ledger.rules.Table;
+import meridian.replica.ledger.tree.Rehash;
 import meridian.replica.membership.MembershipState;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +38,8 @@ final class BlockExecution {
     /// The hashed results, which need only a commit to be proofs.
     record Sealed(ResultsSummary summary, Merkle batchTree, FeedResults feeds) {}
 
-    /// Finding this many bytes' accounts takes about 0.2 ms, which pays for waking a thread.
-    private static final int BYTES_PER_PART = 64_000;
+    /// Finding this many bytes' accounts takes up to 0.8 ms, which pays for waking a thread and waiting for it.
+    private static final int BYTES_PER_PART = 256_000;
 
     private static final int MAX_PARTS = 32;
     /// Digesting their feed entries takes about 0.1 ms.
@@ -111,6 +116,22 @@ final class BlockExecution {
                 (bank, head) -> banks.set(bank, banks.get(bank).withFeed(head)));
     }
 
+    /// Like [#seal], while other cores begin to hash the accounts.
+    Sealed sealAndHash() {
+        Rehash rehash = state.tree(Table.ACCOUNTS).beginRehash();
+        var sealed = new AtomicReference<@Nullable Sealed>();
+        (rehash.parts() == 1 ? Parallel.ONE_THREAD : parallel).run(1 + rehash.parts(), part -> {
+            if (part > 0) {
+                rehash.run(part - 1);
+            } else {
+                sealed.set(seal());
+                var _ = banks.tree();
+            }
+        });
+        rehash.finish();
+        return Objects.requireNonNull(sealed.get());
+    }
+
     /// The root that [#seal] would give if the block's acts left these banks. It changes nothing.
     ///
     /// @param mostBanks that the block can leave in any case
@@ -124,25 +145,26 @@ final class BlockExecution {
         feeds.finish();
         digests.cover(bankCount);
         entries.addEndOfBlock(effects, bankCount);
-        for (int bank = 0; bank < bankCount; bank++) entriesByBank.add(digests.take(bank));
+        entriesByBank.addAll(digests.take(bankCount));
     }
 
     private Sealed resultsWith(TreeRoot bankNames, BiConsumer<Integer, FeedHead> extend) {
         var extended = new ArrayList<FeedResults.Extended>();
-        var heads = new ArrayList<Hash>();
+        var links = new ArrayList<Writable>();
         for (int bank = 0; bank < bankNames.leaves(); bank++) {
             Hash entries = entriesByBank.get(bank);
             if (entries == null) continue;
             FeedHead last = (bank < banks.size() ? banks.get(bank) : BankState.NEW).feed();
-            FeedHead head = last.after(bank, block.height(), entries);
-            extend.accept(bank, head);
             extended.add(new FeedResults.Extended(bank, last));
-            heads.add(head.hash());
+            links.add(last.link(bank, block.height(), entries));
         }
+        byte[] heads = Merkle.leavesOf(links);
+        for (int i = 0; i < extended.size(); i++)
+            extend.accept(extended.get(i).bank(), new FeedHead(block.height(), Hash.at(heads, i * Hash.BYTES)));
         var batchTree = new Merkle(leaves);
         var summary = new ResultsSummary(
                 new TreeRoot(results.size(), batchTree.root()),
-                new TreeRoot(heads.size(), Merkle.of(heads).root()),
+                new TreeRoot(extended.size(), new Merkle(heads).root()),
                 bankNames);
         return new Sealed(summary, batchTree, new FeedResults(effects, List.copyOf(extended)));
     }

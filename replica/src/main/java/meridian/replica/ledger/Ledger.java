@@ -349,8 +349,7 @@ public final class Ledger {
         state.adopt(next);
 
         boolean isRooted = RootSchedule.isRooted(block, before.commit().timeMillis());
-        if (isRooted && (hashes || isInDoubt)) hashAccounts(state, parallel);
-        BlockExecution.Sealed sealed = execution.seal();
+        BlockExecution.Sealed sealed = isRooted && (hashes || isInDoubt) ? execution.sealAndHash() : execution.seal();
         Hashed hashed = hashes || isInDoubt ? summarize(isRooted) : null;
         if (isInDoubt && !Objects.requireNonNull(hashed).summary().isIn(Objects.requireNonNull(known))) {
             next = Objects.requireNonNull(other);

@@ -44,8 +44,10 @@ public final class Banks {
     public Merkle tree() {
         if (changed.isEmpty()) return tree;
         tree = tree.leaves() == states.size()
-                ? tree.with(changed, bank -> get(bank).hash())
-                : Merkle.of(states.stream().map(BankState::hash).toList());
+                ? tree.with(
+                        changed,
+                        Merkle.leavesOf(changed.stream().mapToObj(states::get).toList()))
+                : new Merkle(Merkle.leavesOf(states));
         changed.clear();
         return tree;
     }

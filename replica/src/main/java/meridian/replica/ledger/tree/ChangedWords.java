@@ -4,16 +4,21 @@ import java.util.Arrays;
 
 /// A bit for each eight bytes of each record that may have changed. A record's last word may be shorter.
 ///
-/// In a large state each bit misses the cache. So they are set many at a time, and the misses overlap.
+/// In a large state each bit misses the cache. So execution only lists them, and the snapshot's reader sets them. Once
+/// the list is full they are set many at a time, so that the misses overlap.
 final class ChangedWords {
     private static final int PAGE_RECORDS = 1 << Pages.PAGE_BITS;
 
-    private static final int GATHERED = 256;
+    private static final int SET_TOGETHER = 256;
+
+    /// With this many records for each, the list takes half of the bits' room in the accounts' tree.
+    private static final int RECORDS_PER_LISTED = 4;
 
     private final int wordsPerRecord;
-    private final int[] gatheredPages = new int[GATHERED];
-    private final int[] gatheredBits = new int[GATHERED];
-    private int gathered;
+    /// Each has a page in its upper half, and a bit of that page in its lower.
+    private long[] listed = new long[SET_TOGETHER];
+
+    private int listedCount;
     /// Each is made on first use.
     private long[][] pages = new long[1][];
 
@@ -21,25 +26,35 @@ final class ChangedWords {
         wordsPerRecord = Patch.wordsIn(recordBytes);
     }
 
-    void add(int record, int offset, int length) {
+    /// @param records how many the tree has
+    void add(int record, int offset, int length, int records) {
         int last = firstBitOf(record) + (offset + length - 1) / Long.BYTES;
         for (int bit = firstBitOf(record) + offset / Long.BYTES; bit <= last; bit++) {
-            if (gathered == GATHERED) flush();
-            gatheredPages[gathered] = record >> Pages.PAGE_BITS;
-            gatheredBits[gathered++] = bit;
+            if (listedCount == listed.length) makeRoom(records / RECORDS_PER_LISTED);
+            listed[listedCount++] = (long) (record >> Pages.PAGE_BITS) << Integer.SIZE | bit;
         }
     }
 
     /// Makes all that was added show in [#in].
     void flush() {
-        for (int i = 0; i < gathered; i++) {
-            int index = gatheredPages[i];
+        setListedFrom(0);
+    }
+
+    private void makeRoom(int mostListed) {
+        if (listed.length + listed.length / 8 < mostListed)
+            listed = Arrays.copyOf(listed, Math.min(2 * listed.length, mostListed));
+        else setListedFrom(listedCount - SET_TOGETHER);
+    }
+
+    private void setListedFrom(int first) {
+        for (int i = first; i < listedCount; i++) {
+            int index = (int) (listed[i] >> Integer.SIZE);
             if (index >= pages.length) pages = Arrays.copyOf(pages, 2 * index);
             if (pages[index] == null) pages[index] = new long[PAGE_RECORDS / Long.SIZE * wordsPerRecord];
         }
-        for (int i = 0; i < gathered; i++)
-            pages[gatheredPages[i]][gatheredBits[i] / Long.SIZE] |= 1L << gatheredBits[i];
-        gathered = 0;
+        for (int i = first; i < listedCount; i++)
+            pages[(int) (listed[i] >> Integer.SIZE)][(int) listed[i] / Long.SIZE] |= 1L << (int) listed[i];
+        listedCount = first;
     }
 
     /// The changed words of some records of one page, in ascending order and counted from the first's start.
@@ -62,7 +77,7 @@ final class ChangedWords {
     }
 
     void clear() {
-        gathered = 0;
+        listedCount = 0;
         for (long[] page : pages) {
             if (page != null) Arrays.fill(page, 0);
         }

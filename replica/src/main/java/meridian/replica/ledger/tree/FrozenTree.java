@@ -112,6 +112,7 @@ public final class FrozenTree {
 
     /// Takes the chunk as a [Patch] of what had changed. Only on the thread that will [#release] it.
     public byte[] takePatch(int chunk) {
+        changed.flush();
         int[] words = changed.in(chunking.firstOf(chunk), chunking.recordsIn(chunk));
         preserveUnsettledIn(chunk);
         return Patch.of(words, chunk(chunk).takeWords(chunk, words));

@@ -1,6 +1,7 @@
 package meridian.replica.ledger.tree;
 
 import java.util.Arrays;
+import meridian.protocol.wire.BigEndian;
 
 /// Pieces of records as they were before each change, in the order of the changes. Saving one only appends. They are
 /// put back newest first, so a place that changes twice is simply saved twice.
@@ -25,7 +26,9 @@ final class OldBytes {
     void save(Pages pages, int record, int offset, int length) {
         int start = starts[count];
         reserve(count + 1, start + length);
-        System.arraycopy(pages.page(record), pages.offset(record) + offset, bytes, start, length);
+        int from = pages.offset(record) + offset;
+        if (length == Long.BYTES) BigEndian.putLong(bytes, start, BigEndian.getLong(pages.page(record), from));
+        else System.arraycopy(pages.page(record), from, bytes, start, length);
         records[count] = record;
         offsets[count] = offset;
         starts[++count] = start + length;
@@ -77,9 +80,9 @@ final class OldBytes {
         return Arrays.stream(records, 0, count).sorted().distinct().toArray();
     }
 
-    void markIn(ChangedWords words) {
+    void markIn(ChangedWords words, int treeSize) {
         for (int piece = 0; piece < count; piece++)
-            words.add(records[piece], offsets[piece], starts[piece + 1] - starts[piece]);
+            words.add(records[piece], offsets[piece], starts[piece + 1] - starts[piece], treeSize);
     }
 
     private void index() {

@@ -1,7 +1,9 @@
 package meridian.replica.ledger.tree;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.crypto.BulkHasher;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /// is what [#path] and [#freeze] show.
 public final class RecordTree {
     private static final int PREFETCHED = 16;
+    /// Several blocks become final at once.
+    private static final int MOST_SPARES = 4;
 
     private final int recordBytes;
     private final Pages records;
@@ -33,7 +37,7 @@ public final class RecordTree {
     private @Nullable Savepoint newest;
 
     /// Growing one anew for each large block costs more than filling it.
-    private OldBytes spare = new OldBytes();
+    private final Deque<OldBytes> spares = new ArrayDeque<>();
 
     /// Since the last [#freezeChanges]. Two sets take turns, since a large one costs execution time to make.
     private ChangedWords unsaved;
@@ -82,7 +86,7 @@ public final class RecordTree {
     /// Like [#edit(int)], for a caller that changes only so many bytes from this offset in the record.
     byte[] edit(int index, int offset, int length) {
         changed.add(index);
-        unsaved.add(index, offset, length);
+        unsaved.add(index, offset, length, size);
         preserve(index);
         if (newest != null) newest.oldBytes().save(records, index, offset, length);
         return records.page(index);
@@ -94,8 +98,7 @@ public final class RecordTree {
     }
 
     public void savepoint() {
-        newest = new Savepoint(size, spare);
-        spare = new OldBytes();
+        newest = new Savepoint(size, spares.isEmpty() ? new OldBytes() : spares.removeLast());
         savepoints.add(newest);
     }
 
@@ -113,7 +116,8 @@ public final class RecordTree {
 
     /// Drops the oldest savepoint, so that the changes up to the next can no longer be taken back.
     public void release() {
-        spare = savepoints.removeFirst().oldBytes().recycled();
+        OldBytes used = savepoints.removeFirst().oldBytes();
+        if (spares.size() < MOST_SPARES) spares.add(used.recycled());
         if (savepoints.isEmpty()) newest = null;
     }
 
@@ -192,7 +196,6 @@ public final class RecordTree {
     /// Like [#freeze], and it can also tell what has changed since the last call, or since the tree was loaded.
     public FrozenTree freezeChanges(int chunkLevel) {
         ChangedWords words = unsaved;
-        words.flush();
         unsaved =
                 lastChanges != null && lastChanges.isReleased() ? lastChanges.changed() : new ChangedWords(recordBytes);
         lastChanges = freezeWith(chunkLevel, words);
@@ -213,7 +216,7 @@ public final class RecordTree {
         var unsettled = new OldBytes();
         for (Savepoint savepoint : unsettled().reversed()) unsettled.addAll(savepoint.oldBytes());
         // What is not settled yet belongs to the next changes too.
-        unsettled.markIn(unsaved);
+        unsettled.markIn(unsaved, size);
         var view = new FrozenTree(chunking, roots, records.pinned(), unsettled, words);
         frozen.removeIf(FrozenTree::isReleased);
         frozen.add(view);
