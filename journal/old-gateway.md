@@ -25,6 +25,21 @@ Merging was left alone. Over 20 million new ids it wrote 95 bytes for each in th
 
 Three other designs were rejected on paper. A larger heap would have to be set for each bank's age. A filter in a mapped file has every page dirtied within seconds, so the kernel would rewrite gigabytes twice a minute. Sealed filters, one for each 64 million ids, need no rebuilding, but a new id would ask 67 more of them each day.
 
+## The main job
+
+One build ran two copies of a cluster in turn on 32 cores: seven members, 30 banks, 60,000 transfers a second, 20 s of warm-up and 15 s measured, with no fault and no backup. In one copy the largest bank had 500 million made-up ids, in 24 GB. No answer was wrong.
+
+| Run | Ids | p50 | p99 | Worst bank's p99 | The machine's wait for its host's CPUs |
+|---|---|---|---|---|---|
+| 1 | None | 64.7 ms | 177 ms | 195 ms | 487 s |
+| 2 | 500 million | 20.7 | 54 | 62 | 190 |
+| 3 | None | 13.8 | 35 | 41 | 46 |
+| 4 | 500 million | 12.0 | 28 | 36 | 1 |
+| 5 | None | 11.8 | 23 | 26 | 4 |
+| 6 | 500 million | 13.5 | 30 | 34 | 6 |
+
+The first three say more of the host than of the index. In the quiet ones the old gateway's cluster is 8 to 10 ms worse, against a single run, and the old bank was never the worst. That is too few to call them equal, and too short to meet a large merge. A first attempt failed because it waited only two minutes for the filter: a running gateway builds it from about 4 million ids a second, less than half as many as the drill.
+
 ## What is left
 
 Building from the log got slower, since each id now misses the processor's caches: 48 s against 20, and 80 s in a run on a fuller machine. It happens after a restore or an upgrade, and in the background each time the filter grows by four fifths. Huge pages cut its CPU from 42 to 33 s in one run, which was too little to pursue. Backups do not hold the copy.
