@@ -12,7 +12,6 @@ import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import meridian.replica.packing.PackedBlocks;
-import meridian.replica.storage.Topics;
 
 /// Gathers a second copy of each small bank's batches while a segment is written. A bank that pays little but often is
 /// in every frame, and its gateway's rebuild would otherwise read every bank's history. For a larger bank, reading the
@@ -34,19 +33,16 @@ final class Extracts {
         return links;
     }
 
-    void add(byte[] frame, Topics topics) {
+    void add(byte[] frame) {
         frameBytes += frame.length;
-        for (int bank : topics.chains()) {
-            if (large.contains(bank)) continue;
-            Writer extract = small.computeIfAbsent(bank, _ -> new Writer());
-            PackedBlocks.batchesOf(bank, frame).stream()
-                    .filter(link -> link.result().isApplied())
-                    .forEach(extract::put);
-            if (extract.size() > frameBytes / PART_OF_FRAMES + SLACK_BYTES) {
-                small.remove(bank);
-                large.add(bank);
-            }
+        for (Link link : PackedBlocks.batchesOf(bank -> !large.contains(bank), frame)) {
+            if (link.result().isApplied())
+                small.computeIfAbsent(link.batch().bank(), _ -> new Writer()).put(link);
         }
+        small.forEach((bank, extract) -> {
+            if (extract.size() > frameBytes / PART_OF_FRAMES + SLACK_BYTES) large.add(bank);
+        });
+        small.keySet().removeAll(large);
     }
 
     /// Those that are worth their room, by bank.

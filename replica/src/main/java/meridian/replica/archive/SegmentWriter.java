@@ -57,7 +57,7 @@ final class SegmentWriter implements AutoCloseable {
                 packed.length,
                 FrameTable.hashOf(packed),
                 records.stream().map(StoredBlock::topicsIn).reduce(Topics.NONE, Topics::with)));
-        extracts.add(packed, frames.getLast().topics());
+        extracts.add(packed);
         next += records.size();
         recordBytes += records.stream().mapToLong(record -> record.length).sum();
         append(packed);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.BlockResults;
@@ -75,10 +76,15 @@ public final class PackedBlocks {
 
     /// One bank's batches in a frame, in order. No other bank's are unpacked.
     public static List<Link> batchesOf(int bank, byte[] frame) {
+        return batchesOf(each -> each == bank, frame);
+    }
+
+    /// The same for any number of banks, in one pass.
+    public static List<Link> batchesOf(IntPredicate banks, byte[] frame) {
         var in = new Reader(frame);
         if (isVerbatim(in)) {
             return unpack(frame).stream()
-                    .flatMap(record -> new OpenBlock(record).batchesOf(bank).stream())
+                    .flatMap(record -> new OpenBlock(record).batchesOf(banks).stream())
                     .toList();
         }
         long first = in.u64();
@@ -86,13 +92,17 @@ public final class PackedBlocks {
         in.u32();
         var orderBits = new BitReader(in.bytes(ANY));
         in.skip(in.u32());
-        while (in.remaining() > 0 && in.u16() != bank) in.skip(in.u32());
-        if (in.remaining() == 0) return List.of();
-        Map<Integer, Reading> lane = Map.of(bank, new Reading(bank, in.bytes(ANY)));
+        var lanes = new HashMap<Integer, Reading>();
+        while (in.remaining() > 0) {
+            int bank = in.u16();
+            if (banks.test(bank)) lanes.put(bank, new Reading(bank, in.bytes(ANY)));
+            else in.skip(in.u32());
+        }
+        if (lanes.isEmpty()) return List.of();
         var order = new Order();
         var links = new ArrayList<Link>();
         for (long height = first; height < first + count; height++) {
-            readBatches(order.read(orderBits), height, lane).forEach(read -> links.add(read.link()));
+            readBatches(order.read(orderBits), height, lanes).forEach(read -> links.add(read.link()));
         }
         return links;
     }

@@ -3,6 +3,7 @@ package meridian.replica.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
@@ -39,10 +40,14 @@ public final class OpenBlock {
 
     /// One bank's batches with their results. The other banks' are not hashed, which is most of the cost of decoding.
     public List<Link> batchesOf(int bank) {
+        return batchesOf(each -> each == bank);
+    }
+
+    public List<Link> batchesOf(IntPredicate banks) {
         if (places == null) places = findPlaces();
         var links = new ArrayList<Link>();
         for (Place place : places) {
-            if (place.bank != bank) continue;
+            if (!banks.test(place.bank)) continue;
             Batch batch = Batch.read(new Reader(ByteBuffer.wrap(record, place.offset, record.length - place.offset)));
             links.add(
                     new Link(batch, place.result.resultOf(batch, height(), place.firstIndex), place.result.outcomes()));
