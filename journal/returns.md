@@ -14,14 +14,26 @@ The third was the first plan. Its id does not follow from the message, which eve
 twice, unless the seal gave up some of its hash for the `RtrId`. A pending answer could not give the id. And each rejection would lengthen the row.
 
 With claims the settler is unchanged: a return is an ordinary instruction, whose obstacle may be `above_original`. The price is a second operation and the claim of a lost gateway, which
-holds its amount. A later part waits for it, and after 7 s cancels its id. Passing over it without the cancel is one of the five weakenings that `model/messages.py` refutes. The rules hold in all its 2,430 states.
+holds its amount. A later part waits for it, and after 7 s cancels its id. Passing over it without the cancel is one of the six weakenings that `model/messages.py` refutes. The rules hold in all its 2,430 states.
 
 **Asked or not.** Offering a return like a payment would give its message the same guarantee of arrival. But a credit from a bank that does not listen could then never go back, and those unasked
 credits are the ones that most need it. So a return is paid at once, and its message follows until it is taken. The same courier carries recalls.
 
 **One reader.** A pacs.004 or pacs.009 is rewritten as a pacs.008 and read again. That costs a second parse on a rare path, and saves two more tables of fields with their own content hashes.
 
+**A return with no name.** Fedwire's and CBPR+'s public returns have no `RtrId`. At first a resend under another `MsgId` was a second return, and on real processes it paid twice.
+
+| Option | Outcome |
+|---|---|
+| An id from its content | A true second part would be told `ACSC` and move nothing, and a rejected one could never be tried again |
+| A hash of its content in its claim | Nodes could test guesses at the message, and a salted hash differs between gateways with two secrets |
+| **A mark of its date in its claim** | Chosen. One of each amount and date is paid, and another is `RJCT AM05`. Two equal parts on one day need a `RtrId` |
+
+**Where a message waits.** At first it was in both gateways' memory, which covers the loss of one. But two banks often share a process, and a plain restart lost the messages of paid returns.
+Both now keep a file for each, and the sender syncs it before it answers. The index of credits was no place for them, since it has no log and is dropped on any damage.
+
 **Wrong guesses.**
+- A return's id came from the name that it gave its payment, so one `RtrId` paid twice, by UETR and by place. It now comes from the credit that is found.
 - The payee's reason was masked by the end of the seal's hash, which needs the message. A pacs.028 has only the id, so it could not have given the reason. The mask now comes from the bank's secret, and travels in the voucher.
 - The first tests gave the returning bank no other money. With the check of open claims removed, the return too many then failed for lack of funds, and the simulator saw no broken promise. They now fund it.
 

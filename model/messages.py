@@ -174,12 +174,15 @@ class Part(NamedTuple):
 ORIGINAL = 5
 # A resend under another MsgId, a copy with another amount, and two more parts.
 PARTS = (Part("a", 1, 2), Part("a", 2, 2), Part("a", 3, 4), Part("b", 4, 2), Part("c", 5, 3))
+# These have no RtrId, so their ids come from their MsgIds.
+UNNAMED = (Part("u", 1, 2), Part("u", 2, 2), Part("u", 3, 2), Part("b", 4, 2))
 
 RETURN_WEAKENINGS = {
     "name": "a return's id comes from its MsgId",
     "open": "a claim counts only once it is paid",
     "amount": "a claim covers any amount under its id",
     "place": "a return is paid once its claim is sent, whoever gets the place",
+    "twin": "one with no RtrId waits for no twin that is under way",
     "hearsay": "a return of an unknown payment is rejected with no cancel",
 }
 
@@ -193,12 +196,12 @@ class Returns(NamedTuple):
     told_rejected: frozenset[str] = frozenset()  # with no cancel
 
 
-def return_steps(state: Returns, without: str) -> Iterator[Returns]:
+def return_steps(state: Returns, parts: tuple[Part, ...], without: str) -> Iterator[Returns]:
     """A stale read shows a used id as unused, which only makes a part wait. So reads here are fresh."""
     used = dict(state.used)
     yield state._replace(is_credited=True)
-    for part in PARTS:
-        own = part.name + (str(part.message) if without == "name" else "")
+    for part in parts:
+        own = part.name + (str(part.message) if without == "name" or part.name == "u" else "")
         claim = (own, part.amount)
         if own in used:
             continue
@@ -219,7 +222,8 @@ def return_steps(state: Returns, without: str) -> Iterator[Returns]:
         earlier = [each for each in state.claims[:min(places, default=None)] if each[0] != own]
         paid = sum(used.get(name, 0) for name in {name for name, _ in earlier})
         unsettled = 0 if without == "open" else sum(amount for name, amount in earlier if name not in used)
-        if paid + unsettled + part.amount <= ORIGINAL:
+        has_twin = any(name[0] == part.name == "u" and used.get(name, without != "twin") for name, _ in earlier)
+        if paid + unsettled + part.amount <= ORIGINAL and not has_twin:
             yield state._replace(sent=state.sent | {claim})
 
 
@@ -233,8 +237,12 @@ def return_flaw(state: Returns) -> str | None:
 
 
 def search_returns(without: str) -> tuple[bool, str]:
-    return explore(Returns(), lambda state: return_steps(state, without), return_flaw,
-                   lambda state: sum(amount for _, amount in state.used) == ORIGINAL)
+    def among(parts: tuple[Part, ...]) -> tuple[bool, str]:
+        return explore(Returns(), lambda state: return_steps(state, parts, without), return_flaw,
+                       lambda state: sum(amount for _, amount in state.used) == (ORIGINAL if parts is PARTS else 4))
+
+    results = [among(PARTS), among(UNNAMED)]
+    return all(holds for holds, _ in results), "; with no RtrId, ".join(said for _, said in results)
 
 
 def main() -> int:

@@ -165,7 +165,21 @@ public record GatewaySettings(
         var kept = floors.stream()
                 .filter(floor -> others.stream().anyMatch(each -> each.bank().equals(floor.bank())));
         return new GatewaySettings(
-                name, genesis, data, http, others, batchTick, backupStore, backupInterval, iso, kept.toList());
+                name,
+                genesis,
+                data,
+                http,
+                others,
+                batchTick,
+                backupStore,
+                backupInterval,
+                iso.forBanks(others.stream().map(HostedBank::bank).toList()),
+                kept.toList());
+    }
+
+    public GatewaySettings withIso(IsoSettings other) {
+        return new GatewaySettings(
+                name, genesis, data, http, banks, batchTick, backupStore, backupInterval, other, floors);
     }
 
     /// Every path in the result is absolute.

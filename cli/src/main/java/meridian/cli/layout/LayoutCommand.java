@@ -63,7 +63,7 @@ public final class LayoutCommand implements Subcommand {
     public Integer call() throws IOException {
         Size size = options.size(hostsFor(ProcessKind.GATEWAY).size());
         Placement placement = Placement.of(size, options.basePort(), this::hostsFor, sites);
-        Sandbox.create(dir.dir(), placement, options.opening(size, dir.dir()), options.drill());
+        Sandbox.create(dir.dir(), placement, options.opening(size, dir.dir()), options);
         var csv = new CsvOutput(Terminal.out(), "name", "host", "http_port", "banks");
         for (Spot spot : placement.all()) {
             csv.row(spot.name(), spot.peers().host(), spot.http().port(), String.join(" ", spot.banks()));

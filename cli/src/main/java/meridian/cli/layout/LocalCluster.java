@@ -47,7 +47,7 @@ public final class LocalCluster {
         }
         Opening opening = options.opening(size, dir.dir());
         Terminal.note("Creating a ledger of " + opening.state().accounts() + " accounts in " + dir.dir());
-        return Sandbox.create(dir.dir(), placement, opening, options.drill());
+        return Sandbox.create(dir.dir(), placement, opening, options);
     }
 
     private int defaultGateways() {

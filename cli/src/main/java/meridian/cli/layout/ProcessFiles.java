@@ -13,6 +13,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
+import meridian.gateway.iso.IsoSettings;
 import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
 import meridian.protocol.crypto.Ed25519;
@@ -58,9 +59,16 @@ final class ProcessFiles {
     record Http(HttpSettings settings, String host, String url) {}
 
     private final Path dir;
+    private final boolean hasMadeUpAccounts;
     private final SecureRandom random = new SecureRandom();
 
     ProcessFiles(Path dir) {
+        this(dir, false);
+    }
+
+    /// @param hasMadeUpAccounts if so, each bank's first stands for any customer that a message has
+    ProcessFiles(Path dir, boolean hasMadeUpAccounts) {
+        this.hasMadeUpAccounts = hasMadeUpAccounts;
         this.dir = dir;
     }
 
@@ -144,8 +152,8 @@ final class ProcessFiles {
                     Grant.standard(keys),
                     spare));
         }
-        var settings =
-                new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick);
+        var settings = new GatewaySettings(name, UP.resolve(GENESIS), Path.of(DATA), http.settings(), hosted, batchTick)
+                .withIso(IsoSettings.DEFAULT.withFirstAccountsOf(hasMadeUpAccounts ? banks : List.of()));
         SecretFiles.createFolder(dir.resolve(name));
         DurableFiles.replace(dir.resolve(name, Cluster.SETTINGS), settings.toJson());
     }

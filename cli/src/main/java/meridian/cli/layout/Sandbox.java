@@ -38,21 +38,21 @@ final class Sandbox {
     private final Placement placement;
     private final ProcessFiles files;
 
-    private Sandbox(Path dir, Placement placement) {
+    private Sandbox(Path dir, Placement placement, boolean hasMadeUpAccounts) {
         this.dir = dir;
         this.placement = placement;
-        this.files = new ProcessFiles(dir);
+        this.files = new ProcessFiles(dir, hasMadeUpAccounts);
     }
 
     /// `cluster.json` comes last, so a folder that has one is complete. Closes the opening.
-    static Cluster create(Path dir, Placement placement, Opening opening, boolean drill) throws IOException {
+    static Cluster create(Path dir, Placement placement, Opening opening, SandboxOptions options) throws IOException {
         for (String name : List.of(GENESIS, BANKS, placement.nodes().getFirst().name())) {
             if (Files.exists(dir.resolve(name))) {
                 throw new CommandFailure(dir + " already holds " + name + "; choose another folder, or empty it");
             }
         }
         SecretFiles.createFolder(dir);
-        var sandbox = new Sandbox(dir, placement);
+        var sandbox = new Sandbox(dir, placement, options.accountsFile == null);
         try (opening) {
             sandbox.writeGenesis(opening);
         }
@@ -64,7 +64,7 @@ final class Sandbox {
                 GENESIS,
                 opening.state().accounts(),
                 placement.basePort(),
-                drill,
+                options.drill(),
                 isLocal ? null : CERTIFICATE,
                 isLocal ? Placement.LOOPBACK : null,
                 sandbox.writeNodes(),

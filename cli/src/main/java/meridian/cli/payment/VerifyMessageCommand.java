@@ -1,26 +1,36 @@
 package meridian.cli.payment;
 
 import com.google.auto.service.AutoService;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
+import meridian.gateway.iso.Posted;
+import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Router;
 import meridian.gateway.iso.Router.Match;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.SealedTransaction;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Operation;
@@ -39,9 +49,12 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "verify-message",
         description =
-                "Check offline that a receipt paid one transaction of a pacs.008, with its date, parties and text.")
+                "Check offline that a receipt paid one transaction of a message, with its date, parties and text.")
 public final class VerifyMessageCommand implements Subcommand {
-    @Parameters(paramLabel = "FILE", description = "The pacs.008.")
+    /// A longer file was no request to a gateway, so it can only be a pacs.008 for `submit`.
+    private static final int MAX_REQUEST_BYTES = 8 << 20;
+
+    @Parameters(paramLabel = "FILE", description = "The pacs.008, pacs.009 or pacs.004.")
     Path file = Path.of("");
 
     @Option(names = "--receipt", required = true, paramLabel = "R", description = "The transfer's receipt.")
@@ -73,17 +86,19 @@ public final class VerifyMessageCommand implements Subcommand {
                 .toList();
         var directory = Directory.forReceipt(genesisFile.resolveSibling(Directory.NAME), genesis.roster(), banks);
         var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
-        Payment payment;
-        try (InputStream in = Files.newInputStream(file)) {
-            payment = sealedBy(
-                    transfer, translator.translate(TransferXml.parse(file, in).messages()));
-        }
+        Payment payment = sealedBy(transfer, transactionsWith(transfer.id(), translator, genesis));
         // The payer's bank made the seal, and could have put it on any transfer.
         Instruction read = payment.instruction();
         Route route = payment.transaction().route();
         var router = new Router(directory, genesis.currency());
         Match debtor = router.compare(route.debtor(), route.payerAgent(), transfer.from());
         Match creditor = router.compare(route.creditor(), route.payeeAgent(), transfer.to());
+        // Between banks, a message need not name an account.
+        boolean isToBank = !payment.message().version().startsWith(Kind.PAYMENT.type())
+                && payment.transaction().creditor().account().equals("NOTPROVIDED");
+        int named = router.bankOf(route.payeeAgent());
+        if (isToBank && (named >= 0 || route.payeeAgent().isEmpty()))
+            creditor = named < 0 || named == transfer.to().bank() ? Match.SAME : Match.OTHER;
         if (read.amount() != transfer.amount() || debtor == Match.OTHER || creditor == Match.OTHER) {
             throw new CommandFailure("the message has another amount or other accounts, by the directory as it is now: "
                     + receipt.statement());
@@ -96,7 +111,7 @@ public final class VerifyMessageCommand implements Subcommand {
         }
         Terminal.out()
                 .println("transaction " + transfer.id() + " is as the payer's bank sent it: " + receipt.statement());
-        if (debtor == Match.UNLISTED)
+        if (debtor == Match.UNLISTED && !isToBank)
             noteUnlisted(payment.transaction().debtor().describe());
         return 0;
     }
@@ -109,10 +124,33 @@ public final class VerifyMessageCommand implements Subcommand {
         }
     }
 
-    private Payment sealedBy(Operation.Transfer transfer, List<Payment> payments) {
-        List<Payment> withId = payments.stream()
-                .filter(payment -> payment.instruction().identity().mayHave(transfer.id()))
+    private List<Payment> transactionsWith(UUID id, Translator translator, Genesis genesis) throws IOException {
+        Document document;
+        try (InputStream in = Files.newInputStream(file)) {
+            byte[] first = in.readNBytes(MAX_REQUEST_BYTES + 1);
+            if (first.length > MAX_REQUEST_BYTES) {
+                document = TransferXml.parse(file, new SequenceInputStream(new ByteArrayInputStream(first), in));
+            } else {
+                Posted posted = Pacs008.readAndKeep(first, null, MAX_REQUEST_BYTES);
+                document = posted.recast().document();
+                if (posted.kind() == Kind.RETURN) {
+                    List<Return> returns = Return.allIn(posted.recast(), genesis.roster());
+                    return IntStream.range(0, returns.size())
+                            .filter(i -> returns.get(i).id().equals(id)
+                                    || !returns.get(i).showsItsId())
+                            .mapToObj(translator.translate(document.messages())::get)
+                            .toList();
+                }
+            }
+        } catch (Invalid refusal) {
+            throw new CommandFailure(file + ": " + refusal.explanation());
+        }
+        return translator.translate(document.messages()).stream()
+                .filter(payment -> payment.instruction().identity().mayHave(id))
                 .toList();
+    }
+
+    private Payment sealedBy(Operation.Transfer transfer, List<Payment> withId) {
         if (withId.isEmpty()) throw new CommandFailure(file + " has no transaction with the id " + transfer.id());
         try {
             return SealedTransaction.among(

@@ -1,6 +1,7 @@
 package meridian.gateway.exchange;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -9,9 +10,11 @@ import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
 import meridian.client.post.Post;
+import meridian.gateway.exchange.Spool.Side;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
@@ -20,15 +23,17 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/// The sender's side of the messages that need no verdict. It sends each again, ever more rarely, until the other
-/// bank's
-/// system has taken it. So a message outlives the loss of either gateway. Its state belongs to the exchange's loop.
+/// The sender's side of the messages that need no verdict. It keeps each in a [Spool] and sends it again, ever more
+/// rarely, until the other bank's system has taken it. Its state belongs to the exchange's loop.
 public final class Courier {
     private static final long MAX_BYTES_OF_A_BANK = 8 << 20;
     private static final long MAX_BYTES = 4 * MAX_BYTES_OF_A_BANK;
+    private static final long MAX_PAID_BYTES_OF_A_BANK = 256 << 20;
+    /// Each bank has room for so many, whatever banks that take nothing have used up.
+    private static final int ALWAYS_FIT = 16;
+
     private static final long LEAST_PAUSE_NANOS = 25_000_000;
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
-    private static final long LIFE_NANOS = Duration.ofDays(1).toNanos();
     /// For how long a letter stands, and a caller waits.
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
@@ -52,18 +57,27 @@ public final class Courier {
     public record Sent(Ticket.Ref ref, Reach reach) {}
 
     private static final class Errand {
-        final int bank;
-        final Ticket.Ref ref;
-        final long madeNanos;
+        final Spool.Item item;
+        final CompletableFuture<Void> saved = new CompletableFuture<>();
         final CompletableFuture<Void> arrived = new CompletableFuture<>();
         final CompletableFuture<Void> handedOut = new CompletableFuture<>();
         Reach reach = Reach.NOT_REACHED;
+        /// Null while it waits in the spool for its turn, and once it has ended.
+        byte @Nullable [] letter;
 
-        Errand(int bank, Ticket.Ref ref, long madeNanos) {
-            this.bank = bank;
-            this.ref = ref;
-            this.madeNanos = madeNanos;
+        Errand(Spool.Item item) {
+            this.item = item;
         }
+
+        int weight() {
+            return item.bytes() + Room.OVERHEAD_BYTES;
+        }
+    }
+
+    /// The errands to one bank. The oldest are being repeated, as far as they fit in memory.
+    private static final class Lane {
+        final SequencedSet<Errand> waiting = new LinkedHashSet<>();
+        int repeated;
     }
 
     private final Gateway gateway;
@@ -71,18 +85,35 @@ public final class Courier {
     private final Post post;
     private final SaltKeys keys;
     private final Map<Ticket.Ref, Errand> errands = new HashMap<>();
-    private final Map<Errand, byte[]> letters = new HashMap<>();
-    /// These make room for new ones, since another gateway has them too.
-    private final Map<Integer, SequencedSet<Errand>> arrivedAt = new HashMap<>();
-
+    private final Spool spool;
+    private final Map<Integer, Lane> lanes = new HashMap<>();
     private final SequencedSet<Ticket.Ref> taken = new LinkedHashSet<>();
-    private final Room room = new Room(MAX_BYTES_OF_A_BANK, MAX_BYTES);
+    private final Room inMemory = new Room(MAX_BYTES_OF_A_BANK, MAX_BYTES);
+    private final Room forRecalls = new Room(MAX_BYTES_OF_A_BANK, MAX_BYTES);
+    private final Room forPaid = new Room(MAX_PAID_BYTES_OF_A_BANK, 2 * MAX_PAID_BYTES_OF_A_BANK);
 
-    Courier(Gateway gateway, Loop loop, Post post, SaltKeys keys) {
+    Courier(Gateway gateway, Loop loop, Post post, SaltKeys keys, Spool spool) {
+        this.spool = spool;
         this.gateway = gateway;
         this.loop = loop;
         this.post = post;
         this.keys = keys;
+    }
+
+    /// Takes up what an earlier process has left.
+    void start() {
+        Stream.of(Side.TO, Side.PAID)
+                .flatMap(side -> spool.items(side).stream())
+                .sorted(Comparator.comparingLong(Spool.Item::madeMs))
+                .forEach(item -> {
+                    if (errands.containsKey(item.ref())) spool.remove(item);
+                    else add(item, null).saved.complete(null);
+                });
+    }
+
+    /// Ask before a transfer is made. Once it is paid, its message is kept in any case.
+    boolean hasRoomForPaid(int bank) {
+        return hasRoom(Side.PAID, bank);
     }
 
     /// Sends the message of a transfer, if that was paid, and gives it a moment to arrive. Any thread may call it.
@@ -111,12 +142,15 @@ public final class Courier {
         Ticket.Ref ref = notice.ref(gateway.bank());
         byte[] letter = Note.encode(notice);
         loop.post(() -> {
-            Errand errand = taken.contains(ref) ? null : errand(bank, ref, letter);
+            Side side = notice.paid() == null ? Side.TO : Side.PAID;
+            Errand errand = taken.contains(ref) ? null : errand(side, bank, ref, letter);
             if (errand == null) {
                 answer.complete(new Sent(ref, taken.contains(ref) ? Reach.TAKEN : Reach.TOO_MANY_MESSAGES));
                 return;
             }
-            Runnable report = () -> answer.complete(new Sent(ref, errand.reach));
+            Runnable report = () -> {
+                var _ = errand.saved.thenRun(() -> answer.complete(new Sent(ref, errand.reach)));
+            };
             loop.after(waitNanos, report);
             var _ = awaited.apply(errand).thenRun(report);
         });
@@ -125,60 +159,96 @@ public final class Courier {
 
     void noted(int from, Note.Noted noted) {
         Errand errand = errands.get(noted.ref());
-        if (errand == null || errand.bank != from || errand.reach.isAtLeast(noted.reach())) return;
+        if (errand == null || errand.item.bank() != from || errand.reach.isAtLeast(noted.reach())) return;
         errand.reach = noted.reach();
-        arrivedAt(from).add(errand);
         errand.arrived.complete(null);
         if (errand.reach.isAtLeast(Reach.HANDED_OUT)) errand.handedOut.complete(null);
         if (errand.reach != Reach.TAKEN) return;
         end(errand);
-        taken.add(errand.ref);
+        taken.add(noted.ref());
         if (taken.size() > TAKEN_KEPT) taken.removeFirst();
     }
 
     /// A resend goes out at once. Null if there is no room.
-    private @Nullable Errand errand(int bank, Ticket.Ref ref, byte[] letter) {
+    private @Nullable Errand errand(Side side, int bank, Ticket.Ref ref, byte[] letter) {
         Errand known = errands.get(ref);
         if (known != null) {
-            post(known, letter, PATIENCE_NANOS);
+            post(bank, letter, PATIENCE_NANOS);
             return known;
         }
-        while (room.isFull(bank) && !arrivedAt(bank).isEmpty())
-            end(arrivedAt(bank).getFirst());
-        if (room.isFull(bank)) return null;
-        var errand = new Errand(bank, ref, loop.nanoTime());
-        room.charge(bank, letter.length + Room.OVERHEAD_BYTES);
-        errands.put(ref, errand);
-        letters.put(errand, letter);
-        repeat(errand);
+        if (side == Side.TO && !hasRoom(side, bank)) return null;
+        Errand errand = add(new Spool.Item(side, bank, ref, loop.wallMillis(), letter.length), letter);
+        var _ = spool.put(errand.item, letter)
+                .thenAcceptAsync(
+                        isSaved -> {
+                            if (isSaved && laneTo(bank).waiting.contains(errand)) errand.letter = null;
+                            errand.saved.complete(null);
+                        },
+                        loop::post);
         return errand;
     }
 
-    private void repeat(Errand errand) {
-        long ageNanos = loop.nanoTime() - errand.madeNanos;
-        if (ageNanos > LIFE_NANOS) end(errand);
-        byte[] letter = letters.get(errand);
-        if (letter == null) return;
-        long least = errand.arrived.isDone() ? PATIENCE_NANOS : LEAST_PAUSE_NANOS;
-        long pauseNanos = Math.clamp(ageNanos / 3, least, LONGEST_PAUSE_NANOS);
-        post(errand, letter, Math.min(pauseNanos, PATIENCE_NANOS));
-        loop.after(pauseNanos, () -> repeat(errand));
+    private Errand add(Spool.Item item, byte @Nullable [] letter) {
+        var errand = new Errand(item);
+        errand.letter = letter;
+        errands.put(item.ref(), errand);
+        roomFor(item.side()).charge(item.bank(), errand.weight());
+        laneTo(item.bank()).waiting.add(errand);
+        advance(item.bank());
+        return errand;
     }
 
-    private void post(Errand errand, byte[] bytes, long standingNanos) {
-        Letter letter = post.send(errand.bank, bytes);
-        if (letter != null) loop.after(standingNanos, () -> post.withdraw(errand.bank, letter));
+    private void advance(int bank) {
+        Lane lane = laneTo(bank);
+        while (!lane.waiting.isEmpty() && (lane.repeated < ALWAYS_FIT || !inMemory.isFull(bank))) {
+            Errand next = lane.waiting.removeFirst();
+            lane.repeated++;
+            inMemory.charge(bank, next.weight());
+            if (next.letter == null) next.letter = spool.read(next.item);
+            repeat(next, loop.nanoTime());
+        }
+    }
+
+    private void repeat(Errand errand, long sinceNanos) {
+        byte[] letter = errand.letter;
+        if (letter == null || errand.item.hasExpired(loop.wallMillis())) {
+            end(errand);
+            return;
+        }
+        long least = errand.arrived.isDone() ? PATIENCE_NANOS : LEAST_PAUSE_NANOS;
+        long pauseNanos = Math.clamp((loop.nanoTime() - sinceNanos) / 3, least, LONGEST_PAUSE_NANOS);
+        post(errand.item.bank(), letter, Math.min(pauseNanos, PATIENCE_NANOS));
+        loop.after(pauseNanos, () -> repeat(errand, sinceNanos));
+    }
+
+    private void post(int bank, byte[] bytes, long standingNanos) {
+        Letter letter = post.send(bank, bytes);
+        if (letter != null) loop.after(standingNanos, () -> post.withdraw(bank, letter));
     }
 
     private void end(Errand errand) {
-        byte[] letter = letters.remove(errand);
-        if (letter == null) return;
-        errands.remove(errand.ref);
-        arrivedAt(errand.bank).remove(errand);
-        room.charge(errand.bank, -letter.length - Room.OVERHEAD_BYTES);
+        if (!errands.remove(errand.item.ref(), errand)) return;
+        int bank = errand.item.bank();
+        errand.letter = null;
+        spool.remove(errand.item);
+        roomFor(errand.item.side()).charge(bank, -errand.weight());
+        if (laneTo(bank).waiting.remove(errand)) return;
+        laneTo(bank).repeated--;
+        inMemory.charge(bank, -errand.weight());
+        loop.post(() -> advance(bank));
     }
 
-    private SequencedSet<Errand> arrivedAt(int bank) {
-        return arrivedAt.computeIfAbsent(bank, _ -> new LinkedHashSet<>());
+    private boolean hasRoom(Side side, int bank) {
+        Lane lane = laneTo(bank);
+        return lane.repeated + lane.waiting.size() < ALWAYS_FIT
+                || !roomFor(side).isFull(bank);
+    }
+
+    private Room roomFor(Side side) {
+        return side == Side.PAID ? forPaid : forRecalls;
+    }
+
+    private Lane laneTo(int bank) {
+        return lanes.computeIfAbsent(bank, _ -> new Lane());
     }
 }

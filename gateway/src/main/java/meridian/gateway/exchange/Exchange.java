@@ -74,6 +74,7 @@ public final class Exchange {
             Loop loop,
             RandomGenerator random,
             FateStore store,
+            Spool spool,
             SaltKeys keys,
             Supplier<Translator> translator) {
         this.gateway = gateway;
@@ -84,8 +85,8 @@ public final class Exchange {
         desk = new Desk(gateway, loop, store, translator, tray, post);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         verdicts = new Verdicts(gateway, loop, desk);
-        courier = new Courier(gateway, loop, post, keys);
-        notices = new Notices(gateway, post, desk.credits(), tray);
+        courier = new Courier(gateway, loop, post, keys, spool);
+        notices = new Notices(gateway, loop, post, desk.credits(), tray, spool);
         originals = new Originals(gateway, loop, desk.credits());
         returns = new Returns(gateway, loop, originals, courier);
     }
@@ -93,6 +94,8 @@ public final class Exchange {
     public void start() {
         loop.post(desk.credits()::start);
         post.start();
+        loop.post(courier::start);
+        loop.post(notices::start);
         loop.every(TICK, () -> {
             offers.tick();
             tray.tick();
@@ -217,7 +220,10 @@ public final class Exchange {
                     deadlineMs,
                     ticket.voucher(),
                     new Bytes(cuttings.get(position))));
-            return onLoop(() -> offers.make(payee, ref, deadlineMs, offer)).thenApply(heard -> switch (heard) {
+            CompletableFuture<Offers.Heard> hearing = onLoop(() -> isShownFirst || courier.hasRoomForPaid(payee)
+                    ? offers.make(payee, ref, deadlineMs, offer)
+                    : completedFuture(new Offers.Heard.Nothing(Obstacle.TOO_MANY_MESSAGES)));
+            return hearing.thenApply(heard -> switch (heard) {
                 case Offers.Heard.Nothing(Obstacle why) ->
                     why.canReject()
                             ? new Decision.Reject(pay.id(), pay.content(), why)

@@ -32,6 +32,7 @@ public final class ExchangeHost implements AutoCloseable {
 
     private final Gateway gateway;
     private final Path folder;
+    private final Spool spool;
     private final SaltKeys keys;
     private final Supplier<Translator> translator;
     private @Nullable Life life;
@@ -42,7 +43,9 @@ public final class ExchangeHost implements AutoCloseable {
         this.gateway = gateway;
         this.keys = keys;
         this.translator = translator;
-        folder = data.resolve("credits.1-" + gateway.genesis().hash() + "-" + gateway.bank());
+        String whose = gateway.genesis().hash() + "-" + gateway.bank();
+        folder = data.resolve("credits.1-" + whose);
+        spool = new FolderSpool(data.resolve("letters.1-" + whose));
     }
 
     /// Begins at once if an earlier process had, so that the index of credits keeps up with the feed.
@@ -80,7 +83,7 @@ public final class ExchangeHost implements AutoCloseable {
         final Loop thread =
                 THREADS.computeIfAbsent(gateway.bank() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
         final RocksFates store = new RocksFates(folder);
-        final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, keys, translator);
+        final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, spool, keys, translator);
         volatile boolean hasEnded;
 
         @Override

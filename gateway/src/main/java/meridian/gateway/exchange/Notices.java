@@ -1,7 +1,10 @@
 package meridian.gateway.exchange;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import meridian.client.core.Gateway;
@@ -13,17 +16,22 @@ import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.port.Loop;
 import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
-/// The receiver's side of a [Courier]. The message of a transfer reaches the inbox only once the feed has the credit
-/// that
-/// it seals. Until then it is dropped, and comes again. It belongs to the exchange's loop.
+/// The receiver's side of a [Courier]. The message of a transfer reaches the inbox and the [Spool] only once the feed
+/// has the credit that it seals. Until then it is dropped, and comes again. It belongs to the exchange's loop.
 final class Notices {
     private static final long MAX_BYTES_OF_A_BANK = 16 << 20;
     private static final int TAKEN_KEPT = 16_384;
+    private static final Duration PAUSE = Duration.ofMillis(50);
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(5);
 
     private final Gateway gateway;
+    private final Loop loop;
+    private final Spool spool;
     private final Post post;
     private final Credits credits;
     private final Tray tray;
@@ -31,30 +39,68 @@ final class Notices {
     private final Map<Ticket.Ref, Courier.Reach> held = new HashMap<>();
     private final SequencedSet<Ticket.Ref> taken = new LinkedHashSet<>();
 
-    Notices(Gateway gateway, Post post, Credits credits, Tray tray) {
+    Notices(Gateway gateway, Loop loop, Post post, Credits credits, Tray tray, Spool spool) {
+        this.loop = loop;
+        this.spool = spool;
         this.gateway = gateway;
         this.post = post;
         this.credits = credits;
         this.tray = tray;
     }
 
+    /// Takes up what an earlier process has left.
+    void start() {
+        restore(new ArrayList<>(spool.items(Spool.Side.FROM)));
+    }
+
+    private void restore(List<Spool.Item> items) {
+        if (credits.hasCaughtUp()) items.removeIf(this::isRestoredOrDropped);
+        if (!items.isEmpty()) loop.after(credits.hasCaughtUp() ? LONG_PAUSE : PAUSE, () -> restore(items));
+    }
+
+    private boolean isRestoredOrDropped(Spool.Item item) {
+        byte[] letter = isKnown(item.ref()) || item.hasExpired(loop.wallMillis()) ? null : spool.read(item);
+        try {
+            if (letter != null
+                    && Reader.decode(letter, Note.VARIANTS::read) instanceof Note.Notice notice
+                    && notice.ref(item.bank()).equals(item.ref())) return admit(item, notice);
+        } catch (MalformedException _) {
+            // It is damaged, and its sender has it too.
+        }
+        spool.remove(item);
+        return true;
+    }
+
+    private boolean isKnown(Ticket.Ref ref) {
+        return taken.contains(ref) || held.containsKey(ref);
+    }
+
     /// @throws MalformedException unless it is what a gateway sends
     void arrived(Line line, Note.Notice notice) {
         int from = line.bank();
         Ticket.Ref ref = notice.ref(from);
-        if (!taken.contains(ref) && !held.containsKey(ref) && !room.isFull(from)) admit(from, ref, notice);
+        if (!isKnown(ref) && !room.isFull(from)) {
+            byte[] letter = Note.encode(notice);
+            var item = new Spool.Item(Spool.Side.FROM, from, ref, loop.wallMillis(), letter.length);
+            if (admit(item, notice)) {
+                var _ = spool.put(item, letter);
+            }
+        }
         Courier.Reach reach = taken.contains(ref) ? Courier.Reach.TAKEN : held.get(ref);
         if (reach != null) line.reply(Note.encode(new Note.Noted(ref, reach)));
     }
 
-    private void admit(int from, Ticket.Ref ref, Note.Notice notice) {
+    /// False while the feed lacks its credit.
+    private boolean admit(Spool.Item item, Note.Notice notice) {
+        int from = item.bank();
+        Ticket.Ref ref = item.ref();
         Delivery.Told told;
         try {
             told = read(from, ref, notice);
         } catch (Invalid e) {
             throw new MalformedException(e.explanation());
         }
-        if (told == null) return;
+        if (told == null) return false;
         int weight = notice.xml().size() + Room.OVERHEAD_BYTES;
         room.charge(from, weight);
         held.put(ref, Courier.Reach.IN_INBOX);
@@ -62,9 +108,11 @@ final class Notices {
             room.charge(from, -weight);
             reached(from, ref, Courier.Reach.TAKEN);
             held.remove(ref);
+            spool.remove(item);
             taken.add(ref);
             if (taken.size() > TAKEN_KEPT) taken.removeFirst();
         });
+        return true;
     }
 
     private void reached(int from, Ticket.Ref ref, Courier.Reach reach) {

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -69,9 +70,11 @@ final class Returns {
                 loop.nanoTime() + timeout.plus(AFTERWARDS).toNanos());
         var last = new HashMap<List<UUID>, CompletableFuture<?>>();
         var all = new ArrayList<CompletableFuture<Settlement>>();
+        var ones = new ArrayList<One>();
         var told = new ArrayList<CompletableFuture<?>>();
         for (int i = 0; i < returns.size(); i++) {
             var one = new One(request, returns.get(i), cuttings.get(i));
+            ones.add(one);
             List<UUID> original =
                     returns.get(i).original().ids(gateway.genesis().roster());
             all.add(last.getOrDefault(original, CompletableFuture.allOf()).thenCompose(_ -> one.settle()));
@@ -86,7 +89,7 @@ final class Returns {
         return ended.thenApplyAsync(
                 _ -> IntStream.range(0, returns.size())
                         .mapToObj(i -> all.get(i)
-                                .getNow(Settler.underWay(returns.get(i).id())))
+                                .getNow(Settler.underWay(ones.get(i).sent.id())))
                         .toList(),
                 settler.executor());
     }
@@ -95,10 +98,12 @@ final class Returns {
 
     private final class One {
         private final Request request;
-        private final Return sent;
+        private volatile Return sent;
         private final byte[] cutting;
         private final long amount;
         private Return.@Nullable Credit credit;
+        /// Then it cannot pay again, so a resend need not read the claims.
+        private boolean isUsed;
 
         One(Request request, Return sent, byte[] cutting) {
             this.request = request;
@@ -110,6 +115,7 @@ final class Returns {
         CompletableFuture<Settlement> settle() {
             return originals
                     .fatesOf(sent.original(), timeLeft())
+                    .thenComposeAsync(this::identify, request.settler.executor())
                     .thenComposeAsync(this::obstacle, request.settler.executor())
                     .thenComposeAsync(this::settle, request.settler.executor())
                     .exceptionally(failure -> Settler.unavailable(sent.id(), failure));
@@ -124,21 +130,41 @@ final class Returns {
                     .thenApply(List::getFirst);
         }
 
-        private CompletableFuture<Optional<Obstacle>> obstacle(List<Fate> fates) {
+        /// Finds its credit, and takes its id from that. One that was rejected before there was any stays so.
+        private CompletableFuture<List<Return.Credit>> identify(List<Fate> fates) {
             List<Return.Credit> credits =
                     fates.stream().filter(Fate::isCredit).map(Fate::credit).toList();
+            if (credits.isEmpty()) return completedFuture(credits);
+            Return found = sent.of(credits.getFirst().id());
+            List<UUID> ids = Stream.of(found.id(), sent.id()).distinct().toList();
+            return request.settler.firstStored(ids, timeLeft()).thenApply(used -> {
+                isUsed = used.isPresent();
+                if (used.isEmpty() || used.get().id().equals(found.id())) sent = found;
+                return credits;
+            });
+        }
+
+        private CompletableFuture<Optional<Obstacle>> obstacle(List<Return.Credit> credits) {
             List<Return.Credit> fitting = credits.stream()
                     .filter(each -> sent.obstacleTo(each, request.translator) == null)
                     .toList();
             if (fitting.size() == 1) credit = fitting.getFirst();
             Obstacle why = sent.obstacleAt(gateway.bank(), request.translator);
             if (why != null) return completedFuture(Optional.of(why));
-            if (credit != null) return request.settler.claim(credit, sent.id(), amount, this::pause, timeLeft());
+            if (credit != null) return isUsed ? completedFuture(Optional.empty()) : claim(credit);
             if (credits.isEmpty()) return completedFuture(Optional.of(Obstacle.NOT_CREDITED));
             return completedFuture(Optional.of(
                     fitting.isEmpty()
                             ? requireNonNull(sent.obstacleTo(credits.getFirst(), request.translator))
                             : Obstacle.AMBIGUOUS_ORIGINAL));
+        }
+
+        private CompletableFuture<Optional<Obstacle>> claim(Return.Credit paid) {
+            return CompletableFuture.supplyAsync(
+                            () -> courier.hasRoomForPaid(paid.from().bank()), loop::post)
+                    .thenCompose(hasRoom -> hasRoom
+                            ? request.settler.claim(paid, sent, amount, this::pause, timeLeft())
+                            : completedFuture(Optional.of(Obstacle.TOO_MANY_MESSAGES)));
         }
 
         CompletableFuture<?> tell(Settlement settled) {

@@ -39,7 +39,7 @@ public record Agent(String bic, String system, String memberId, String otherSche
     }
 
     /// Whether it has no identifier.
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return bic.isEmpty() && members().stream().allMatch(this::addsNothingBy);
     }
 

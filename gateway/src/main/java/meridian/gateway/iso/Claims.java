@@ -11,38 +11,45 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import meridian.client.Answer;
+import meridian.client.Reasons;
+import meridian.client.Status;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps the returns of one payment within its amount, with no state but the ledger's. A return first *claims* its
 /// amount, by a cancel under the first unused one of a row of ids. It is paid only if it fits beside every earlier
-/// claim
-/// that has been paid or still can be. `model/messages.py` checks that.
+/// claim that has been paid or still can be, and is the *twin* of none of them. Twins have no `RtrId`, and the same
+/// amount and date. `model/messages.py` checks that.
 final class Claims {
     private static final int MOST = 100;
     private static final byte TAG = 0x0E;
-    private static final int BYTES = 1 + 3 * Long.BYTES;
+    private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
     /// After this long a claim's gateway is taken for lost, and a return that it holds up cancels its id.
     private static final long ABANDONED_MS = 7_000;
 
-    private record Claim(UUID id, long amount, long timeMs) {}
+    /// @param mark see [Return#mark]
+    private record Claim(UUID id, long amount, int mark, long timeMs) {}
 
     private final LedgerCalls ledger;
     private final Return.Credit original;
     private final UUID id;
     private final long amount;
+    private final int mark;
     private final Supplier<CompletableFuture<?>> pause;
     /// The earlier claims whose ids were unused at the last look.
     private final List<Claim> unsettled = new ArrayList<>();
 
     private final Set<UUID> counted = new HashSet<>();
     private long left;
+    private boolean hasPaidTwin;
 
-    Claims(LedgerCalls ledger, Return.Credit original, UUID id, long amount, Supplier<CompletableFuture<?>> pause) {
+    Claims(LedgerCalls ledger, Return.Credit original, Return sent, long amount, Supplier<CompletableFuture<?>> pause) {
         this.ledger = ledger;
         this.original = original;
-        this.id = id;
+        id = sent.id();
+        mark = sent.mark();
         this.amount = amount;
         this.pause = pause;
         left = original.amount();
@@ -50,7 +57,7 @@ final class Claims {
 
     /// Completes with nothing once the return may be paid, which then holds for ever.
     CompletableFuture<Optional<Obstacle>> make() {
-        return amount > left ? above() : walk(1);
+        return unlessStopped(() -> walk(1));
     }
 
     private CompletableFuture<Optional<Obstacle>> walk(int place) {
@@ -58,10 +65,10 @@ final class Claims {
         UUID at = Ids.ofClaim(original.from().bank(), original.id(), place);
         return ledger.offLoop(ledger.stored(at)).thenCompose(found -> {
             if (found.isEmpty())
-                return look().thenCompose(
-                                _ -> amount > left ? above() : claim(at).thenCompose(_ -> walk(place)));
+                return look().thenCompose(_ -> unlessStopped(() -> claim(at).thenCompose(_ -> walk(place))));
             Claim claim = claimIn(found.get());
-            if (claim != null && claim.id.equals(id) && claim.amount == amount) return awaitTurn();
+            if (claim != null && claim.id.equals(id) && claim.amount == amount && claim.mark == mark)
+                return awaitTurn();
             // An id pays once, so a copy with another amount cannot be paid beside this one.
             if (claim != null && !claim.id.equals(id)) unsettled.add(claim);
             return walk(place + 1);
@@ -70,10 +77,13 @@ final class Claims {
 
     /// Only reading the place again tells who has got it.
     private CompletableFuture<?> claim(UUID at) {
+        if (ledger.isSuspended())
+            throw new LedgerCalls.StillOpen(Answer.uncertified(Status.PENDING, Reasons.BANK_SUSPENDED));
         var bytes = ByteBuffer.allocate(BYTES).put(TAG);
         bytes.putLong(id.getMostSignificantBits())
                 .putLong(id.getLeastSignificantBits())
-                .putLong(amount);
+                .putLong(amount)
+                .putInt(mark);
         return ledger.certified(List.of(new Operation.Cancel(at, Reference.of(bytes.array()))))
                 .thenRun(ledger::requireTimeLeft);
     }
@@ -82,21 +92,26 @@ final class Claims {
         if (!(stored.operation() instanceof Operation.Cancel cancel)) return null;
         var bytes = ByteBuffer.wrap(cancel.reference().bytes());
         if (bytes.remaining() != BYTES || bytes.get() != TAG) return null;
-        return new Claim(new UUID(bytes.getLong(), bytes.getLong()), bytes.getLong(), stored.timeMs());
+        return new Claim(new UUID(bytes.getLong(), bytes.getLong()), bytes.getLong(), bytes.getInt(), stored.timeMs());
     }
 
     private CompletableFuture<Optional<Obstacle>> awaitTurn() {
-        return look().thenCompose(_ -> {
-            if (amount > left) return above();
-            if (fitsBesideAll()) return completedFuture(Optional.empty());
+        return look().thenCompose(_ -> unlessStopped(() -> {
+            List<Claim> ahead =
+                    fitsBesideAll() ? unsettled.stream().filter(this::isTwin).toList() : unsettled;
+            if (ahead.isEmpty()) return completedFuture(Optional.empty());
             ledger.requireTimeLeft();
-            List<Operation> cancel = unsettled.stream()
+            List<Operation> cancel = ahead.stream()
                     .filter(claim -> claim.timeMs + ABANDONED_MS < ledger.provenMs())
                     .limit(1)
                     .<Operation>map(claim -> new Operation.Cancel(claim.id))
                     .toList();
             return ledger.certified(cancel).thenCompose(_ -> pause.get()).thenCompose(_ -> awaitTurn());
-        });
+        }));
+    }
+
+    private boolean isTwin(Claim claim) {
+        return mark != 0 && claim.mark == mark && claim.amount == amount;
     }
 
     private boolean fitsBesideAll() {
@@ -116,12 +131,16 @@ final class Claims {
     }
 
     private void settled(Stored used) {
+        if (used.outcome().isApplied() && used.operation() instanceof Operation.Transfer paid) {
+            if (counted.add(used.id())) left = Math.max(0, left - paid.amount());
+            hasPaidTwin |= paid.amount() == amount
+                    && unsettled.stream().anyMatch(claim -> claim.id.equals(used.id()) && isTwin(claim));
+        }
         unsettled.removeIf(claim -> claim.id.equals(used.id()));
-        if (used.outcome().isApplied() && used.operation() instanceof Operation.Transfer paid && counted.add(used.id()))
-            left = Math.max(0, left - paid.amount());
     }
 
-    private static CompletableFuture<Optional<Obstacle>> above() {
-        return completedFuture(Optional.of(Obstacle.ABOVE_ORIGINAL));
+    private CompletableFuture<Optional<Obstacle>> unlessStopped(Supplier<CompletableFuture<Optional<Obstacle>>> next) {
+        if (hasPaidTwin) return completedFuture(Optional.of(Obstacle.SAME_AS_EARLIER_RETURN));
+        return amount > left ? completedFuture(Optional.of(Obstacle.ABOVE_ORIGINAL)) : next.get();
     }
 }

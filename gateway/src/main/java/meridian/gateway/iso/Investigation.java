@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.util.List;
 import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.wire.Bytes;
@@ -18,14 +19,35 @@ public record Investigation(Agent sender, Agent receiver, Bytes xml) {
         Posted.Other sent = posted.others().getFirst();
         Element message = sent.message();
         if (message.id("Assgnmt", "Id").isEmpty()) throw missing("Assgnmt/Id");
-        String subject = sent.kind() == Kind.RECALL ? "Undrlyg" : "Sts";
-        if (message.at(subject).isEmpty()) throw missing(subject);
+        if (sent.kind() == Kind.RECALL) requirePayments(message);
+        else if (message.at("Sts").stream().allMatch(status -> status.children().isEmpty())) throw missing("Sts");
+        for (Element answered : message.at("CxlDtls", "TxInfAndSts")) {
+            var _ = Original.referencesIn(answered);
+        }
         String namespace = message.at("Assgnmt").getFirst().namespace();
         return new Investigation(
                 RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(new Agent("", "", "")),
                 RouteTerms.agentAt(message, "Assgnmt", "Assgne", "Agt")
                         .orElseThrow(() -> missing("Assgnmt/Assgne/Agt")),
                 new Bytes(Posted.letterSized(Posted.write(sent.type(), namespace, sent.kind(), message.children()))));
+    }
+
+    /// Of a recall, so that the other bank can act on it.
+    private static void requirePayments(Element recall) {
+        if (recall.at("Undrlyg").isEmpty()) throw missing("Undrlyg");
+        for (Element subject : recall.at("Undrlyg")) {
+            List<Element> transactions = subject.at("TxInf");
+            boolean namesEach = transactions.stream().allMatch(Investigation::namesAPayment) && !transactions.isEmpty();
+            if (!namesEach && subject.id("OrgnlGrpInfAndCxl", "OrgnlMsgId").isEmpty())
+                throw Pacs008.malformed(
+                        null, "an Undrlyg names no payment; give OrgnlUETR or its other original identifiers");
+        }
+    }
+
+    private static boolean namesAPayment(Element transaction) {
+        return !Original.referencesIn(transaction).equals(new Message.References("", "", "", ""))
+                || !transaction.id("OrgnlClrSysRef").isEmpty()
+                || !transaction.id("OrgnlGrpInf", "OrgnlMsgId").isEmpty();
     }
 
     /// Whether each agent that it gives is some bank's.

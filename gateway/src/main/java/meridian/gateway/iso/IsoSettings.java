@@ -32,6 +32,20 @@ public record IsoSettings(Duration instantLimit, @Nullable ZoneId stampZone, Map
         this(instantLimit, stampZone, Map.of());
     }
 
+    /// Without the default accounts of any other banks.
+    public IsoSettings forBanks(List<String> banks) {
+        var kept = new TreeMap<>(defaultAccounts);
+        kept.keySet().retainAll(banks);
+        return new IsoSettings(instantLimit, stampZone, kept);
+    }
+
+    /// With account 1 as the default of each of these banks.
+    public IsoSettings withFirstAccountsOf(List<String> banks) {
+        var numbers = new TreeMap<String, Long>();
+        banks.forEach(bank -> numbers.put(bank, 1L));
+        return new IsoSettings(instantLimit, stampZone, numbers);
+    }
+
     /// Reads them from among the settings' other fields.
     public static IsoSettings fromJson(JsonNode json) {
         return new IsoSettings(

@@ -59,6 +59,10 @@ public enum Obstacle {
     /// A return names another bank than the one that paid.
     NOT_THE_PAYING_BANK(23, "AGNT", false),
     NOT_THE_PAYING_ACCOUNT(24, "AC03", false),
+    /// It has no `RtrId`, and another with none has returned as much of its payment on its date.
+    SAME_AS_EARLIER_RETURN(25, "AM05", false),
+    /// The other bank has left too many messages of transfers untaken.
+    TOO_MANY_MESSAGES(0, "", false),
     /// Several banks have paid under the id that a return quotes, and it names none of them.
     AMBIGUOUS_ORIGINAL(0, "", false),
     /// Too much waits for verdicts already, of that bank or in all.

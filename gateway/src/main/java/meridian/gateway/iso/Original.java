@@ -98,6 +98,10 @@ public record Original(
     /// The id of its return with this `RtrId`. With none, the return's `MsgId` stands in, as it does for a `TxId`.
     UUID idOfReturn(String returnId, String returnMessageId, Roster founders) {
         String original = ids(founders).stream().findFirst().map(UUID::toString).orElse(place);
+        return idOfReturn(original, returnId, returnMessageId);
+    }
+
+    static UUID idOfReturn(String original, String returnId, String returnMessageId) {
         String name = Identity.nameIn(returnId);
         return Ids.ofReturn(original, name, name.isEmpty() ? Content.normalised(returnMessageId) : "");
     }

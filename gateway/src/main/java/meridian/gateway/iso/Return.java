@@ -46,6 +46,22 @@ public record Return(
         return all;
     }
 
+    /// With the id that it has however it names this payment.
+    public Return of(UUID payment) {
+        UUID own = Original.idOfReturn(payment.toString(), name, message.id());
+        return new Return(own, message, transaction, name, original, account);
+    }
+
+    /// Whether its text alone gives its id. Otherwise that may come from the payment that it finds.
+    public boolean showsItsId() {
+        return !original.references().uetr().isEmpty();
+    }
+
+    /// It is 0 if it has a `RtrId`, and otherwise stands for its date.
+    int mark() {
+        return Identity.nameIn(name).isEmpty() ? transaction.identity().date().hashCode() << 1 | 1 : 0;
+    }
+
     /// Whether each agent that it gives is some bank's.
     public boolean hasKnownAgents(Translator translator) {
         return Stream.of(transaction.route().payerAgent(), transaction.route().payeeAgent())

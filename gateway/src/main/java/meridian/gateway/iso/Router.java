@@ -52,14 +52,16 @@ public record Router(Directory directory, String currency) {
     /// @param byBank if it is given, the payee's account need not be found
     Routed route(Route route, int payerBank, Router forDebtor, @Nullable ByBank byBank) {
         int payeeBank = bankOf(route.payeeAgent());
-        Found from =
-                forDebtor.find(route.debtor(), route.payerAgent(), payerBank).at(payerBank);
-        Found to = find(route.creditor(), route.payeeAgent(), payeeBank).at(payeeBank);
+        Found debtor = forDebtor.find(route.debtor(), route.payerAgent(), payerBank);
+        Found creditor = find(route.creditor(), route.payeeAgent(), payeeBank);
+        Found from = debtor.at(payerBank);
+        Found to = creditor.at(payeeBank);
         if (byBank != null) {
+            // It never stands in for an account that is known to be another bank's.
             var otherwise = new Found(byBank.defaultAccount(), true, false);
-            if (payerBank == byBank.bank() && from.equals(Found.NOTHING)) from = otherwise;
+            if (payerBank == byBank.bank() && debtor.equals(Found.NOTHING)) from = otherwise;
             if (payeeBank != byBank.bank()) to = new Found(null, true, false);
-            else if (to.equals(Found.NOTHING)) to = otherwise;
+            else if (creditor.equals(Found.NOTHING)) to = otherwise;
         }
         Obstacle obstacle = null;
         if (payerBank < 0) obstacle = Obstacle.UNKNOWN_PAYER_BANK;

@@ -85,8 +85,8 @@ public record Settler(
     ///
     /// @param pause completes a moment later
     public CompletableFuture<Optional<Obstacle>> claim(
-            Return.Credit original, UUID id, long amount, Supplier<CompletableFuture<?>> pause, Duration timeout) {
-        return new Claims(calls(timeout), original, id, amount, pause).make();
+            Return.Credit original, Return sent, long amount, Supplier<CompletableFuture<?>> pause, Duration timeout) {
+        return new Claims(calls(timeout), original, sent, amount, pause).make();
     }
 
     /// What the first of these ids holds that is used, at the newest height. It fails likewise.

@@ -18,7 +18,7 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
         return new Original.Place(outcome.height(), outcome.index());
     }
 
-    UUID id() {
+    public UUID id() {
         return operation.id();
     }
 

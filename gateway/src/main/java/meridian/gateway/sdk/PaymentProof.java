@@ -153,10 +153,11 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
             Identity identity = payments.getFirst().instruction().identity();
             UUID id = receipt.operation().id();
             // It may have been paid under a kindred id, but only the use of its own keeps it from being paid.
-            boolean isItsId = posted.kind() == Kind.RETURN
-                    ? id.equals(Return.allIn(posted.recast(), genesis.roster())
-                            .getFirst()
-                            .id())
+            Return returned = posted.kind() == Kind.RETURN
+                    ? Return.allIn(posted.recast(), genesis.roster()).getFirst()
+                    : null;
+            boolean isItsId = returned != null
+                    ? id.equals(returned.id()) || (isPaid(receipt) && !returned.showsItsId())
                     : isPaid(receipt) ? identity.mayHave(id) : id.equals(identity.id(genesis.roster()));
             require(isItsId, "the receipt is of another id than the message's");
             return payments.getFirst();

@@ -103,7 +103,7 @@ public final class BankSystems {
 
     private boolean claimsAReturn(int bank, Operation operation) {
         if (!(operation instanceof Operation.Cancel cancel)
-                || !cancel.reference().hex().matches("0e.{48}")) return false;
+                || !cancel.reference().hex().matches("0e.{56}")) return false;
         var bytes = ByteBuffer.wrap(cancel.reference().bytes()).position(1);
         return returned.contains(new Offer(bank, new UUID(bytes.getLong(), bytes.getLong())));
     }
@@ -244,7 +244,7 @@ public final class BankSystems {
     /// Sends a camt.056.
     public void recall(SimGateway gateway, int payee, Consumer<Courier.Reach> then) {
         String camt056 =
-                "<FIToFIPmtCxlReq><Assgnmt><Id>C</Id><Assgne><Agt>%s</Agt></Assgne></Assgnmt><Undrlyg/></FIToFIPmtCxlReq>"
+                "<FIToFIPmtCxlReq><Assgnmt><Id>C</Id><Assgne><Agt>%s</Agt></Assgne></Assgnmt><Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg></FIToFIPmtCxlReq>"
                         .formatted(agent(payee));
         var message = Investigation.of(Pacs008.readAndKeep(camt056.getBytes(UTF_8), null, 1));
         call(
@@ -336,7 +336,14 @@ public final class BankSystems {
         Loop loop = gateway.loop("messages");
         life = new Life(
                 core,
-                new Exchange(core, loop, dice.fork(), new Fates(), keysOf(gateway), () -> translator(core, loop)),
+                new Exchange(
+                        core,
+                        loop,
+                        dice.fork(),
+                        new Fates(),
+                        gateway.spool(),
+                        keysOf(gateway),
+                        () -> translator(core, loop)),
                 loop);
         lives.put(gateway.name(), life);
         life.exchange.start();

@@ -57,6 +57,7 @@ public final class SimGateway extends Host {
     private @Nullable SimIndex index;
     private @Nullable Gateway core;
     private Network connections = (_, _) -> {};
+    private SimSpool spool = new SimSpool();
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
@@ -99,6 +100,11 @@ public final class SimGateway extends Host {
         kill();
         note("loses its index");
         index = null;
+        spool = new SimSpool();
+    }
+
+    SimSpool spool() {
+        return spool;
     }
 
     /// Kills it, and spoils every slot of its file of certificates. Its index stays.

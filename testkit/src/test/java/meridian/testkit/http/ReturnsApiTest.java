@@ -17,11 +17,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.json.Json;
 import meridian.testkit.http.SmallLedger.Answer;
@@ -37,6 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
 class ReturnsApiTest extends MessagesOverHttp {
     private static final Path STORIES = Path.of("../../shared/iso20022/flows/samples");
     private static final String FLOWS = "../flows/xsd/";
+    private static final String SUBJECT = "<Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg>";
     private static final String STAMP = "2027-01-05T09:00:00Z";
 
     @BeforeAll
@@ -87,7 +92,7 @@ class ReturnsApiTest extends MessagesOverHttp {
                                 tag("Id", "C&amp;1")
                                         + tag("Assgnr", agent("Agt", from))
                                         + tag("Assgne", agent("Agt", to)))
-                        + "<Undrlyg/>");
+                        + SUBJECT);
     }
 
     private static String tag(String name, Object content) {
@@ -234,18 +239,57 @@ class ReturnsApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void aDeclinedReturnTakesNoRoomAndOneWithNoNameBelongsToItsMessage() throws Exception {
+    void aDeclinedReturnTakesNoRoomAndOneWithNoNamePaysOnceUnderAnyMsgId() throws Exception {
         UUID id = pay(randomUUID(), "B01-5", "B02-5", "30");
         change("freeze", "B02-5");
         assertEquals("RJCT AC06", send("B02", pacs004("M0", part("", id, "30"))));
         change("unfreeze", "B02-5");
 
-        for (String messageId : List.of("M1", "M1", "M2"))
-            assertEquals("ACSC", send("B02", pacs004(messageId, part("", id, "10"))));
+        assertEquals("ACSC", send("B02", pacs004("M1", part("", id, "10"))));
+        assertEquals("RJCT AM05", send("B02", pacs004("M2", part("", id, "10"))));
         String flag = tag("AppHdr", tag("PssblDplct", true));
-        assertEquals("ACSC", send("B02", tag("Envelope", flag + pacs004("M2", part("", id, "10")))));
+        assertEquals("ACSC", send("B02", tag("Envelope", flag + pacs004("M1", part("", id, "10")))));
         assertEquals("PDNG possible_duplicate", send("B02", tag("Envelope", flag + pacs004("M3", part("", id, "10")))));
+        assertEquals("ACSC", send("B02", pacs004("M1", part("", id, "10"))));
+        assertEquals("ACSC", send("B02", pacs004("M4", part("", id, "10", tag("IntrBkSttlmDt", "2027-01-05")))));
         assertEquals("990.00", balance("B01-5"));
+
+        var racing = new ArrayList<FutureTask<String>>();
+        for (int i = 0; i < 6; i++) {
+            String sent = pacs004("N" + i, part("", id, "1"));
+            racing.add(new FutureTask<>(() -> send("B02", sent)));
+        }
+        racing.forEach(Thread::startVirtualThread);
+        var statuses = new ArrayList<String>();
+        for (var each : racing) statuses.add(each.get());
+        assertEquals(5, Collections.frequency(statuses, "RJCT AM05"), statuses.toString());
+        assertEquals("991.00", balance("B01-5"));
+    }
+
+    @Test
+    void moreReturnsThanMemoryHoldsAllArriveAfterARestart() throws Exception {
+        UUID id = pay(randomUUID(), "B03-11", "B02-11", "60");
+        String remark = tag("RtrRsnInf", tag("AddtlInf", "x".repeat(105)).repeat(1500));
+        for (int first = 0; first < 60; first += 15) {
+            String[] parts = IntStream.range(first, first + 15)
+                    .mapToObj(i -> part("R" + i, id, "1", remark))
+                    .toArray(String[]::new);
+            assertEquals(String.join(", ", Collections.nCopies(15, "ACSC")), send("B02", pacs004("M", parts)));
+        }
+        ledger.stop(GATEWAY);
+        ledger.start(GATEWAY);
+
+        var arrived = new HashSet<String>();
+        var ack = new AtomicLong();
+        SmallLedger.await("every return", () -> {
+            JsonNode page = ledger.asBank("B03", "/v1/inbox?ack=" + ack, null).json();
+            ack.set(page.path("ack").asLong(0));
+            for (JsonNode message : page.path("messages")) {
+                if (message.path("original_id").asString("").equals(id.toString()))
+                    arrived.add(Json.text(message, "id"));
+            }
+            return arrived.size() == 60;
+        });
     }
 
     @Test
@@ -269,6 +313,8 @@ class ReturnsApiTest extends MessagesOverHttp {
                 "ACSC, ACSC, RJCT AM09",
                 send("B02", pacs004("M", part("a", byName, "4"))) + ", "
                         + send("B02", pacs004("M", part("b", byPlace, "4"), part("c", byPlace, "4"))));
+        for (String renamed : List.of(part("a", byPlace, "1"), part("b", byName, "1")))
+            assertTrue(report("B02", pacs004("N", renamed)).contains("this id has already applied"));
         assertEquals("999.00", balance("B01-6"));
     }
 
@@ -357,6 +403,14 @@ class ReturnsApiTest extends MessagesOverHttp {
         assertEquals(List.of("B03", "8.00", "B02-99", "ACSC"), fields(told, "from", "amount", "account", "status"));
         assertEquals(List.of("B03"), select(Json.text(told, "xml"), FLOWS + "pacs.009.001.08", "//Dbtr", "."));
         assertEquals(403, post("B01", "/v1/messages", sent).status());
+        for (String foreign : List.of(
+                sent.replace("B03-8", "B02-8").replace("B03", "B01"),
+                sent.replace("</Cdtr>", "</Cdtr>" + tag("CdtrAcct", tag("Id", account("B01-8")))))) {
+            String from = foreign.contains("B03") ? "B03" : "B01";
+            assertEquals(
+                    from.equals("B01") ? "RJCT AC02" : "RJCT AC03",
+                    send(from, foreign.replace(id.toString(), randomUUID().toString())));
+        }
         assertEquals("992.00", balance("B03-8"));
     }
 
@@ -380,7 +434,10 @@ class ReturnsApiTest extends MessagesOverHttp {
         causes.put(pacs028(), "has no TxInf");
         causes.put(pacs028(""), "names no payment");
         causes.put(camt056("B02", "B77"), "unknown_bank");
-        causes.put(camt056("B02", "B01").replace("<Undrlyg/>", ""), "Undrlyg is missing");
+        causes.put(camt056("B02", "B01").replace(SUBJECT, ""), "Undrlyg is missing");
+        causes.put(camt056("B02", "B01").replace(SUBJECT, "<Undrlyg/>"), "names no payment");
+        causes.put(camt056("B02", "B01").replace("OrgnlTxId", "CxlId"), "names no payment");
+        causes.put(camt056("B02", "B01").replace("OrgnlTxId", "OrgnlUETR"), "not a UUID");
         causes.put("<FICdtTrf/>", "has no CdtTrfTxInf");
         for (var cause : causes.entrySet()) {
             Answer answer = post("B02", "/v1/messages", cause.getKey());

@@ -140,6 +140,42 @@ class SdkMessagesTest {
                 payee.proofs(xml, sent).values().iterator().next(),
                 payer.proof(told).orElseThrow()))
             assertTrue(verify(proof).statement().startsWith("ACSC: B02 has paid"));
+        assertOnlyItsMessageVerifies(payer.proof(told).orElseThrow(), "AC04");
+    }
+
+    @Test
+    void aSandboxsBanksPayEachOtherWithoutNamingAnAccount() throws Exception {
+        String bank = "<FinInstnId><ClrSysMmbId><MmbId>%s</MmbId></ClrSysMmbId></FinInstnId>";
+        UUID id = UUID.randomUUID();
+        assertEquals(200, cluster.get("B05", "/v1/inbox?timeout_ms=0").code());
+        Path transfer = Files.writeString(dir.resolve("transfer.xml"), """
+                <FICdtTrf><GrpHdr><MsgId>M</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>
+                <PmtId><EndToEndId>LOAN</EndToEndId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt Ccy="EUR">3</IntrBkSttlmAmt>
+                <Dbtr>%s</Dbtr><Cdtr>%s</Cdtr></CdtTrfTxInf></FICdtTrf>
+                """.formatted(
+                        Instant.now().plusSeconds(50), id, bank.formatted("B04"), bank.formatted("B05")));
+        cluster.run("message send B04", transfer, "--proofs", dir).succeeded();
+        JsonNode proof = Json.parse(Files.readAllBytes(dir.resolve(id + ".json")));
+        assertEquals("B05-1", Json.text(proof.path("receipt"), "to"));
+        assertOnlyItsMessageVerifies(proof, "LOAN");
+    }
+
+    private static void assertOnlyItsMessageVerifies(JsonNode proof, String word) throws Exception {
+        Path message = Files.writeString(dir.resolve("message.xml"), Json.text(proof, "message"));
+        Path receipt = Files.write(dir.resolve("receipt.json"), Json.toBytes(proof.path("receipt")));
+        Object[] command = {
+            "verify-message",
+            message,
+            "--receipt",
+            receipt,
+            "--salt",
+            Json.text(proof, "salt"),
+            "--genesis",
+            cluster.files().genesisFile()
+        };
+        Launcher.run(command).succeeded();
+        Files.writeString(message, Json.text(proof, "message").replace(word, "FRAD"));
+        Launcher.run(command).failedWith("not the transaction that was paid");
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.gateway.exchange.Courier;
@@ -15,6 +16,7 @@ import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
@@ -119,6 +121,20 @@ class ReturnsTest {
         assertEquals(Verdict.PAID, giveBack(spare, new Part(PAYEE, original, "R", 10)));
     }
 
+    @Test
+    void aSuspendedBanksReturnWaitsWithThatCause() {
+        var part = new Part(PAYEE, paidTen(), "R", 10);
+        String name = consortium.roster().nameOfBank(PAYEE);
+        var others = consortium.roster().banks().stream()
+                .filter(bank -> !bank.name().equals(name))
+                .toList();
+        for (boolean isSuspended : List.of(true, false)) {
+            Plots.enact(consortium, consortium.node("standby-1"), new Change.SuspendBank(name, isSuspended), others);
+            consortium.runFor(Duration.ofSeconds(3));
+            assertEquals(isSuspended ? Verdict.pending("bank_suspended") : Verdict.PAID, giveBack(payee, part));
+        }
+    }
+
     /// The first part is lost before its claim, after it, or after its transfer.
     @ParameterizedTest
     @CsvSource({"0, AM09, ''", "1, DS02, ''", "2, '', AM09"})
@@ -158,6 +174,33 @@ class ReturnsTest {
         wipe(payer);
         assertEquals(Verdict.PAID, giveBack(spare, new Part(PAYEE, original, "b", 1)));
         assertEquals(List.of(Kind.RETURN), toldAt(payer));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void messagesOutliveBothProcessesAndEitherDisk(boolean wipesPayer, boolean wipesPayee) {
+        assertEquals(Verdict.PAID, giveBack(payee, new Part(PAYEE, paid(10), "a", 1)));
+        assertEquals(Courier.Reach.IN_INBOX, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        if (wipesPayer) payer.wipe();
+        if (wipesPayee) payee.wipe();
+        restartBoth();
+        assertEquals(List.of(Kind.RETURN), toldAt(payer));
+        assertEquals(
+                List.of(Kind.BANK_TRANSFER, Kind.RECALL),
+                toldAt(payee).stream().sorted().toList());
+
+        consortium.runFor(Duration.ofSeconds(2));
+        restartBoth();
+        assertEquals(List.of(List.of(), List.of()), List.of(toldAt(payer), toldAt(payee)));
+    }
+
+    private void restartBoth() {
+        List<SimGateway> both = List.of(payer, payee);
+        both.forEach(SimGateway::kill);
+        both.forEach(SimGateway::start);
+        consortium.runFor(Duration.ofSeconds(1));
+        for (SimGateway each : both) systems.askStatus(each, new Offer(0, new UUID(1, 1)), LONG, _ -> {});
+        consortium.runFor(Duration.ofSeconds(5));
     }
 
     @Test

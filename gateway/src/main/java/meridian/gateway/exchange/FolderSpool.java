@@ -1,0 +1,101 @@
+package meridian.gateway.exchange;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
+
+/// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and stops nothing.
+record FolderSpool(Path folder) implements Spool {
+    private static final System.Logger LOG = System.getLogger(FolderSpool.class.getName());
+    private static final Pattern NAME =
+            Pattern.compile("([A-Z]+)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
+
+    /// So that no loop waits for a sync. They serve all the banks of a process, and one item always has the same.
+    private static final List<Executor> WRITERS = Stream.<Executor>generate(() -> Executors.newSingleThreadExecutor(
+                    Thread.ofPlatform().daemon().name("spool").factory()))
+            .limit(8)
+            .toList();
+
+    @Override
+    public List<Item> items(Side side) {
+        if (!Files.exists(folder)) return List.of();
+        var items = new ArrayList<Item>();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.toList()) {
+                Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
+                if (!name.matches() || !name.group(1).equals(side.name())) continue;
+                var ref = new Ticket.Ref(
+                        HexFormat.fromHexDigitsToLong(name.group(4)), HexFormat.fromHexDigitsToLong(name.group(5)));
+                int bytes = (int) file.toFile().length();
+                items.add(new Item(side, Integer.parseInt(name.group(2)), ref, Long.parseLong(name.group(3)), bytes));
+            }
+        } catch (IOException e) {
+            report("list", e);
+        }
+        items.sort(Comparator.comparingLong(Item::madeMs));
+        return items;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> put(Item item, byte[] letter) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        if (!Files.exists(folder)) SecretFiles.createFolder(folder);
+                        DurableFiles.replace(fileOf(item), letter);
+                        return true;
+                    } catch (IOException e) {
+                        report("write to", e);
+                        return false;
+                    }
+                },
+                writerOf(item));
+    }
+
+    @Override
+    public byte @Nullable [] read(Item item) {
+        try {
+            return Files.readAllBytes(fileOf(item));
+        } catch (IOException e) {
+            report("read from", e);
+            return null;
+        }
+    }
+
+    @Override
+    public void remove(Item item) {
+        writerOf(item).execute(() -> {
+            try {
+                Files.deleteIfExists(fileOf(item));
+            } catch (IOException e) {
+                report("delete from", e);
+            }
+        });
+    }
+
+    private Path fileOf(Item item) {
+        return folder.resolve(item.side() + "-" + item.bank() + "-" + item.madeMs() + "-" + item.ref());
+    }
+
+    private static Executor writerOf(Item item) {
+        return WRITERS.get(Math.floorMod(item.ref().low(), WRITERS.size()));
+    }
+
+    private void report(String verb, IOException failure) {
+        LOG.log(Level.ERROR, "cannot " + verb + " the waiting messages in " + folder + ": " + failure);
+    }
+}
