@@ -99,4 +99,8 @@ def _summary(run: Run) -> str:
                "member_cores": f"{statistics.mean([cores[name] for name in _steady_members(run)] or [0]):.2f}",
                "all_cores": f"{sum(cores.values()):.1f}",
                "stolen": f"{(last.stolen_s - first.stolen_s) / (last.at_s - first.at_s):.1f}", "check_s": round(run.check_s)}
+    if "timed_out" in result:
+        figures["timed_out"] = result["timed_out"]
+    if plain := result.get("plain"):
+        figures |= {"plain_p50": plain["p50_ms"], "plain_worst": plain["worst_bank_p99_ms"]}
     return " ".join(f"{name}={figure}" for name, figure in figures.items())

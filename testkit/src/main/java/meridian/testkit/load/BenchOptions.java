@@ -42,6 +42,12 @@ public final class BenchOptions {
     Via via = Via.SDK;
 
     @Option(
+            names = "--plain",
+            paramLabel = "R",
+            description = "With --via messages: plain transfers a second beside them, over HTTP, reported apart.")
+    double plainRate;
+
+    @Option(
             names = "--alone",
             description = "Unless --via sdk: this host sends every bank's load, and no other takes part.")
     boolean alone;
@@ -143,6 +149,22 @@ public final class BenchOptions {
         return options;
     }
 
+    /// For the transfers of `--plain`, which go in arrays and are measured over the same period.
+    BenchOptions plain() {
+        BenchOptions plain = overHttp(plainRate, seconds, warmupSecondsAt(rate));
+        plain.drainSeconds = drainSeconds;
+        plain.noRetry = noRetry;
+        plain.stepMillis = stepMillis;
+        plain.shares = shares;
+        plain.skew = skew;
+        plain.declineShare = declineShare;
+        plain.dominantBankShare = dominantBankShare;
+        plain.hotPayerShare = hotPayerShare;
+        plain.hotPayeeShare = hotPayeeShare;
+        plain.tinyBankRate = tinyBankRate;
+        return plain;
+    }
+
     void validate() {
         require(replay != null || seconds >= 0.001, "give --seconds, above zero");
         require(replay != null || new RateSchedule(pattern()).total() > 0, "give --rate, above zero, or --schedule");
@@ -153,6 +175,9 @@ public final class BenchOptions {
         require(absentBank == null || (via == Via.SDK && replay == null), "--without needs --via sdk, and no --replay");
         require(!alone || via != Via.SDK, "--alone needs --via http or messages");
         require(via != Via.MESSAGES || replay == null, "--via messages does not go with --replay");
+        require(
+                plainRate == 0 || (plainRate > 0 && via == Via.MESSAGES && schedule.isEmpty() && stepFrom == null),
+                "--plain is above zero, and needs --via messages at a steady --rate");
         if (via == Via.MESSAGES) batch = Math.min(batch, MAX_MESSAGES);
         require(!ownConnections || via == Via.SDK, "--own-connections needs --via sdk");
         require(feedMillis == 0 || (feeds && feedMillis > 0), "--feed-ms needs --feeds, and cannot be negative");

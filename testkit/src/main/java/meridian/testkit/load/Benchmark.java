@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -28,6 +29,7 @@ import meridian.testkit.load.report.Report;
 import meridian.testkit.load.traffic.AccountDirectory;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One run: note every balance, offer the load, and check all that came back.
@@ -80,14 +82,15 @@ public final class Benchmark {
         inBackground(before);
         var lastHeight = new AtomicLong();
         var after = new FutureTask<>(() -> exports.balances(lastHeight.get()));
-        HostRun own;
+        HostLoads own;
         Transcript transcript;
-        FutureTask<List<String>> wrongAtPayees;
+        var wrongAtPayees = new ArrayList<String>();
         try (var convener = new Convener(cluster, banks());
-                Doors doors = openDoors()) {
+                Doors doors = openDoors();
+                Doors plain = openPlainDoors()) {
             Start start = start(before.get());
             convener.start(workload.terms(), start);
-            own = new HostRun(workload, start, doors.byBank());
+            own = loads(start, doors, plain);
             scraper.begin(); // A process's first scrape is costly, and belongs in the warm-up.
             Runnable measuring = () -> {
                 scraper.begin();
@@ -100,18 +103,21 @@ public final class Benchmark {
                 inBackground(after);
                 return lastHeight.get();
             };
-            transcript = convener.collect(own.drive(measuring, ending), own.figures());
-            // If a payee cannot be checked, the figures are still reported.
-            wrongAtPayees = new FutureTask<>(() -> doors.wrongAtPayees(own.traffic(), start.height()));
-            wrongAtPayees.run();
+            Transcript here = own.drive(measuring, ending);
+            wrongAtPayees.addAll(doors.wrongAtPayees(own.main().traffic(), here.answers(), start.height()));
+            transcript = convener.collect(here, own.figures(), wrongAtPayees);
         }
-        Figures figures = own.figures();
+        Figures figures = own.main().figures();
         report.setAll(Report.of(figures, transcript, spellings.banks()));
+        HostRun beside = own.plain();
+        if (beside != null) Report.addPlain(report, beside.figures(), spellings.banks());
         scraper.breakdown().addTo(report);
         long feedsBehind = Report.addFeeds(report, transcript.feeds(), figures.credits(), lastHeight.get());
-        long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
+        long unfinished = own.figures().stream()
+                .mapToLong(each -> each.all().unfinished() + each.unfinishedInWarmup())
+                .sum();
         Findings findings = check(exports, own.traffic(), transcript, before.get(), after.get());
-        wrongAtPayees.get().forEach(wrong -> findings.add(() -> wrong));
+        wrongAtPayees.forEach(wrong -> findings.add(() -> wrong));
         if (options.via == BenchOptions.Via.MESSAGES) report.put("timed_out", findings.timedOut());
         Report.addFindings(report, findings);
         if (findings.count() > 0)
@@ -146,13 +152,28 @@ public final class Benchmark {
     }
 
     private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
-        try (Doors doors = openDoors()) {
+        try (Doors doors = openDoors();
+                Doors plain = openPlainDoors()) {
             Start start = guest.join(workload.terms());
-            var own = new HostRun(workload, start, doors.byBank());
-            guest.handIn(own.drive(onMeasuring, guest::end), own.figures());
-            List<String> wrong = doors.wrongAtPayees(own.traffic(), start.height());
-            if (!wrong.isEmpty()) throw new CommandFailure(wrong.size() + " wrong: " + wrong.getFirst());
+            HostLoads own = loads(start, doors, plain);
+            Transcript transcript = own.drive(onMeasuring, guest::end);
+            guest.handIn(
+                    transcript,
+                    own.figures(),
+                    doors.wrongAtPayees(own.main().traffic(), transcript.answers(), start.height()));
         }
+    }
+
+    private HostLoads loads(Start start, Doors doors, @Nullable Doors plain) throws IOException {
+        var main = new HostRun(workload, start, doors.byBank());
+        if (plain == null) return new HostLoads(main, null);
+        var apart = new Start(start.seed() + 1, ~start.idSalt(), start.height(), start.accounts());
+        return new HostLoads(main, new HostRun(new Workload(options.plain(), spellings), apart, plain.byBank()));
+    }
+
+    private @Nullable Doors openPlainDoors() throws IOException {
+        if (options.plainRate == 0) return null;
+        return new HttpDoors(cluster, banks(), spellings, CONNECTIONS_FOR_ARRAYS, options.await, false);
     }
 
     private Doors openDoors() throws IOException, InterruptedException {

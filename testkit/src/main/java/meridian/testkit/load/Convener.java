@@ -40,6 +40,7 @@ final class Convener implements AutoCloseable {
     static final String TRANSCRIPTS = "/v1/transcripts/";
     static final Duration PATIENCE = Duration.ofMinutes(3);
 
+    private static final int MAX_FINDING_BYTES = 255;
     private static final String BYTES = "application/octet-stream";
     private static final HttpLimits LIMITS = new HttpLimits(1 << 30, 8L << 30, 1024, PATIENCE.toMillis());
 
@@ -106,13 +107,16 @@ final class Convener implements AutoCloseable {
         return highest;
     }
 
-    /// Also adds the other hosts' figures to these. They keep their gateways open until this is called.
-    Transcript collect(Transcript own, Figures figures) throws InterruptedException, ExecutionException {
+    /// Also adds the other hosts' figures to these, and what their payees found wrong. They keep their gateways open
+    /// until this is called.
+    Transcript collect(Transcript own, List<Figures> figures, List<String> wrongAtPayees)
+            throws InterruptedException, ExecutionException {
         received.complete(Response.of(200, BYTES, new byte[0]));
         var parts = new ArrayList<>(List.of(own));
         for (var part : transcripts.entrySet()) {
             var in = new Reader(await(part));
-            figures.addAll(in);
+            figures.forEach(each -> each.addAll(in));
+            wrongAtPayees.addAll(in.list(in.remaining(), each -> each.text(MAX_FINDING_BYTES)));
             parts.add(in.whole(Transcript::read));
         }
         return Transcript.merge(parts);

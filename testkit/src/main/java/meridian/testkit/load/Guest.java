@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import meridian.cli.Progress;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
@@ -51,8 +52,12 @@ final class Guest {
         return Reader.decode(post(Convener.END, new Writer().u64(height).toBytes()), Reader::u64);
     }
 
-    void handIn(Transcript transcript, Figures figures) throws InterruptedException {
-        post(Convener.TRANSCRIPTS, new Writer().put(figures).put(transcript).toBytes());
+    void handIn(Transcript transcript, List<Figures> figures, List<String> wrongAtPayees) throws InterruptedException {
+        var out = new Writer();
+        figures.forEach(out::put);
+        post(
+                Convener.TRANSCRIPTS,
+                out.list(wrongAtPayees, Writer::text).put(transcript).toBytes());
     }
 
     private byte[] post(String path, byte[] body) throws InterruptedException {

@@ -76,7 +76,14 @@ final class Workload {
 
     /// Equal on two hosts if they would make the same traffic.
     String terms() {
-        return List.of(options.pattern(), options.lull(), options.shape(), period(), meanRate, options.feeds)
+        return List.of(
+                        options.pattern(),
+                        options.lull(),
+                        options.shape(),
+                        period(),
+                        meanRate,
+                        options.plainRate,
+                        options.feeds)
                 .toString();
     }
 

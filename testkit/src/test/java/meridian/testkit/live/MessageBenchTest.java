@@ -14,10 +14,12 @@ class MessageBenchTest {
     @Test
     void theBenchmarkPaysByMessageAndBothSidesAgreeWithTheLedger(@TempDir Path dir) throws Exception {
         try (var cluster = LiveCluster.ofFour(dir, 1, 0)) {
-            var run = cluster.run("bench --via messages --rate 50 --seconds 3 --warmup 0 --json");
+            var run = cluster.run("bench --via messages --rate 50 --plain 100 --seconds 3 --warmup 0 --json");
             var report = Json.parse(run.out().getBytes(UTF_8));
             assertTrue(report.has("timed_out"), run.err());
             assertEquals(0, Json.integer(report, "wrong") + Json.integer(report, "unfinished"), run.err());
+            assertEquals(100, report.at("/plain/offered").asDouble(), 1);
+            assertEquals(0, report.at("/plain/unfinished").asLong());
             String accepted = ".*,payee,.*,0c00\\p{XDigit}{60},.*";
             assertTrue(cluster.run("feed B01").succeeded().lines().anyMatch(row -> row.matches(accepted)));
         }

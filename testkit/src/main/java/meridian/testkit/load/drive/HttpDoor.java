@@ -89,6 +89,11 @@ final class HttpDoor implements Door {
     }
 
     @Override
+    public boolean isAudited() {
+        return current().isByMessage();
+    }
+
+    @Override
     public CompletableFuture<Feed> feed(long fromHeight) {
         return current().feed(fromHeight);
     }

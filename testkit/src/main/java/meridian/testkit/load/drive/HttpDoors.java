@@ -16,6 +16,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Machine;
 import meridian.cli.csv.Spellings;
 import meridian.client.Await;
+import meridian.testkit.load.traffic.AnswerLog;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.transport.io.IoThreads;
 
@@ -45,15 +46,16 @@ public final class HttpDoors implements Doors {
                     .map(gateway -> new HttpGateway(threads, gateway, tls, maxConnections, spellings, byMessage))
                     .toList();
             doors.put(spellings.bankIndex(bank.bank()), new HttpDoor(gateways.get(), await));
-            if (byMessage) payees.add(new Payee(gateways.get(), spellings));
+            if (byMessage) payees.add(new Payee(spellings.bankIndex(bank.bank()), gateways.get(), spellings));
         }
         payees.forEach(Payee::start);
     }
 
     @Override
-    public List<String> wrongAtPayees(Traffic traffic, long startHeight) {
+    public List<String> wrongAtPayees(Traffic traffic, AnswerLog answers, long startHeight) {
+        long[] debits = Payee.debitsIn(answers, traffic);
         return payees.stream()
-                .gather(Gatherers.mapConcurrent(AUDITS_AT_ONCE, payee -> payee.audit(traffic, startHeight)))
+                .gather(Gatherers.mapConcurrent(AUDITS_AT_ONCE, payee -> payee.audit(traffic, debits, startHeight)))
                 .flatMap(List::stream)
                 .toList();
     }

@@ -110,6 +110,10 @@ final class HttpGateway {
                 });
     }
 
+    boolean isByMessage() {
+        return messages != null;
+    }
+
     int maxPerRequest() {
         return messages == null ? MAX_PER_REQUEST : PaymentMessages.MAX_PER_REQUEST;
     }

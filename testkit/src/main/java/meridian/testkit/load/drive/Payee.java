@@ -5,16 +5,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import meridian.cli.CommandFailure;
 import meridian.cli.csv.Spellings;
 import meridian.client.Feed;
+import meridian.client.Status;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.FeedEntry;
+import meridian.testkit.load.traffic.AnswerLog;
 import meridian.testkit.load.traffic.Traffic;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -31,14 +34,19 @@ final class Payee {
 
     private record Outcome(long height, int index, int terms) {}
 
+    private final int bank;
     private final List<HttpGateway> gateways;
     private final Spellings spellings;
     private final Map<UUID, Offer> open = new ConcurrentHashMap<>();
     private final Map<UUID, Outcome> ended = new ConcurrentHashMap<>();
+    /// Paid with no offer here, as an earlier run's credits are that a gateway tells of again.
+    private final Set<UUID> unasked = ConcurrentHashMap.newKeySet();
+
     private final Queue<String> wrong = new ConcurrentLinkedQueue<>();
     private volatile boolean isStopped;
 
-    Payee(List<HttpGateway> gateways, Spellings spellings) {
+    Payee(int bank, List<HttpGateway> gateways, Spellings spellings) {
+        this.bank = bank;
         this.gateways = gateways;
         this.spellings = spellings;
     }
@@ -88,13 +96,31 @@ final class Payee {
         if (offer != null && !outcome.equals(UNPAID) && offer.terms != outcome.terms)
             wrong.add(id + " was not paid as it was offered");
         Outcome earlier = ended.putIfAbsent(id, outcome);
+        if (earlier == null && offer == null && !outcome.equals(UNPAID)) unasked.add(id);
         if (earlier != null && !earlier.equals(outcome)) wrong.add("the payee heard two outcomes of " + id);
+    }
+
+    /// By bank, a digest of where it was told as payer that its payments were applied.
+    static long[] debitsIn(AnswerLog answers, Traffic traffic) {
+        var digests = new long[traffic.banks()];
+        int applied = Reply.codeOf(Status.APPLIED, "");
+        answers.forEach(run -> {
+            if (run.code() != applied || run.firstSequence() >= traffic.count(run.bank())) return;
+            for (int i = 0; i < run.count(); i++)
+                digests[run.bank()] += digestOf(run.firstSequence() + i, run.height(), run.firstIndex() + i);
+        });
+        return digests;
+    }
+
+    private static long digestOf(int sequence, long height, int index) {
+        return new SplittableRandom(new SplittableRandom(height << Integer.SIZE | index).nextLong() + sequence)
+                .nextLong();
     }
 
     /// What was wrong, once every payer has its answers.
     ///
     /// @param startHeight the run's transfers lie above it
-    List<String> audit(Traffic traffic, long startHeight) {
+    List<String> audit(Traffic traffic, long[] debits, long startHeight) {
         long endNanos = System.nanoTime() + PATIENCE.toNanos();
         for (int turn = 0; !open.isEmpty() && endNanos - System.nanoTime() > 0; turn++) {
             for (Offer offer : open.values()) {
@@ -106,36 +132,45 @@ final class Payee {
         }
         open.keySet().forEach(id -> wrong.add("the payee has no outcome of " + id));
         var credited = new HashSet<UUID>();
+        long debited = 0;
         for (long from = startHeight + 1, last = Long.MAX_VALUE; from <= last; ) {
             Feed page = feedFrom(from);
+            if (page == null) {
+                wrong.add("a payee could not read its feed, to check what it has heard");
+                return List.copyOf(wrong);
+            }
             for (FeedEntry entry : page.entries()) {
-                if (!entry.payee()) continue;
                 UUID id = entry.id();
-                credited.add(id);
-                if (traffic.sequenceOf(
-                                entry.counterparty().bank(), id.getMostSignificantBits(), id.getLeastSignificantBits())
-                        < 0) continue;
+                int payer = entry.payee() ? entry.counterparty().bank() : bank;
+                int sequence = traffic.sequenceOf(payer, id.getMostSignificantBits(), id.getLeastSignificantBits());
+                if (!entry.payee() && sequence >= 0) debited += digestOf(sequence, entry.height(), entry.index());
+                if (entry.payee() && ended.containsKey(id)) credited.add(id);
+                if (!entry.payee() || sequence < 0) continue;
                 int terms = termsOf(spellings.format(entry.account()), spellings.format(entry.amount()));
                 if (!new Outcome(entry.height(), entry.index(), terms).equals(ended.get(id)))
                     wrong.add("the payee did not hear that " + id + " was paid at height " + entry.height());
+                if (unasked.contains(id)) wrong.add(id + " was paid, and the payee had never accepted it");
             }
             last = Math.min(last, page.asOf());
             from = page.throughHeight() + 1;
         }
+        if (debited != debits[bank])
+            wrong.add("the feed of " + spellings.banks().get(bank) + " has other debits than it was told of");
         ended.forEach((id, outcome) -> {
-            if (outcome.height > startHeight && !credited.contains(id))
+            boolean isOfThisRun = outcome.height > startHeight || !unasked.contains(id);
+            if (!outcome.equals(UNPAID) && isOfThisRun && !credited.contains(id))
                 wrong.add("the payee heard ACSC of " + id + ", which its feed lacks");
         });
         return List.copyOf(wrong);
     }
 
-    private Feed feedFrom(long height) {
+    private @Nullable Feed feedFrom(long height) {
         long endNanos = System.nanoTime() + PATIENCE.toNanos();
         for (int turn = 0; endNanos - System.nanoTime() > 0; turn++) {
             Feed page = orPause(gateways.get(turn % gateways.size()).feed(height));
             if (page != null) return page;
         }
-        throw new CommandFailure("a payee could not read its feed, to check what it has heard");
+        return null;
     }
 
     private static @Nullable JsonNode get(HttpGateway gateway, String path) {

@@ -3,6 +3,7 @@ package meridian.testkit.load.drive;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
@@ -17,6 +18,8 @@ import meridian.testkit.load.traffic.TransferFields;
 record PaymentMessages(Spellings spellings, int bank) {
     static final int MAX_PER_REQUEST = 2000;
 
+    private static final Set<String> LATE = Set.of("payee_silent", "too_late_to_ask", "not_paid_in_time");
+    private static final String BY_PAYEE = "rejected_by_payee";
     private static final String PARTY =
             "<Nm>A customer of this bank</Nm><PstlAdr><StrtNm>Station Road</StrtNm><BldgNb>12</BldgNb>"
                     + "<PstCd>10115</PstCd><TwnNm>Berlin</TwnNm><Ctry>DE</Ctry></PstlAdr>";
@@ -78,6 +81,10 @@ record PaymentMessages(Spellings spellings, int bank) {
             return Answer.uncertified(said.equals("PDNG") ? Status.PENDING : Status.CONFLICT, reason);
         Status status =
                 said.equals("ACSC") ? Status.APPLIED : Reply.isDecline(reason) ? Status.DECLINED : Status.CANCELLED;
+        boolean isLate = LATE.contains(reason)
+                || (reason.equals(BY_PAYEE) && field(entry, "<Cd>").equals("TM01"));
+        // Every payee accepts, so any other rejection is a wrong answer.
+        if (status == Status.CANCELLED && !isLate) return Answer.uncertified(Status.CONFLICT, reason);
         int slash = position.indexOf('/');
         String certificate = field(entry, "<Crt>");
         Basis basis = certificate.equals(Basis.COMMIT.label())

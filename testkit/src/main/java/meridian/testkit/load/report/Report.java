@@ -15,6 +15,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Report {
     private static final List<String> RATES_AND_WAITS =
             List.of("offered", "certified_per_second", "p50_ms", "p99_ms", "worst_bank_p99_ms", "max_ms");
+    private static final List<String> ALSO_OF_PLAIN =
+            List.of("worst_bank", "mean_ms", "p999_ms", "unfinished", "refused", "banks", "timeline");
     private static final String ROW = "%-8s %12s %10s %10s %10s %11s%n";
 
     private Report() {}
@@ -66,6 +68,14 @@ public final class Report {
         }
         putTimeline(json.putArray("timeline"), figures);
         return json;
+    }
+
+    /// Adds the waits of the transfers that ran beside messages. What the check found stands once, for both.
+    public static void addPlain(ObjectNode json, Figures figures, List<String> banks) {
+        ObjectNode all = of(figures, Transcript.merge(List.of()), banks);
+        ObjectNode plain = json.putObject("plain");
+        for (List<String> fields : List.of(RATES_AND_WAITS, ALSO_OF_PLAIN))
+            fields.forEach(field -> plain.set(field, all.get(field)));
     }
 
     /// Adds what the banks read of their feeds, and returns how many did not reach the run's last height.
@@ -131,6 +141,16 @@ public final class Report {
                 json.path("worst_bank_p99_ms"),
                 json.path("worst_bank").asString(),
                 json.path("max_ms"));
+        JsonNode plain = json.path("plain");
+        if (plain.isObject()) {
+            out.printf(
+                    "Plain transfers: %,.0f/s, p50 %s ms, p99 %s ms, worst bank's p99 %s ms, longest %s ms%n",
+                    plain.path("certified_per_second").asDouble(),
+                    plain.path("p50_ms"),
+                    plain.path("p99_ms"),
+                    plain.path("worst_bank_p99_ms"),
+                    plain.path("max_ms"));
+        }
         JsonNode certificates = json.path("certificates");
         out.printf(
                 "Answers by certificate: %,d voted, %,d locked, %,d commit; %,d early answers not seen committed%n",

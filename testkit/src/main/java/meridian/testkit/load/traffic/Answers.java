@@ -40,6 +40,10 @@ public record Answers(
                 && (!isCertified() || firstIndex == earlier.firstIndex + earlier.count);
     }
 
+    Answers numberedFrom(int origin) {
+        return new Answers(bank, origin + firstSequence, count, code, height, firstIndex, basis, answeredNanos);
+    }
+
     Answers extendedBy(int more) {
         return new Answers(bank, firstSequence, count + more, code, height, firstIndex, basis, answeredNanos);
     }

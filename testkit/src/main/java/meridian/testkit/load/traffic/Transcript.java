@@ -56,6 +56,10 @@ public record Transcript(
         return parts.stream().flatMap(part -> list.apply(part).stream()).toList();
     }
 
+    Transcript with(AnswerLog other) {
+        return new Transcript(other, revisions, unconfirmed, readings, feeds, retried, failedReads);
+    }
+
     public long highestHeight() {
         long read = readings.stream().mapToLong(Reading::height).max().orElse(0);
         long fed = feeds.stream().mapToLong(FeedRead::throughHeight).max().orElse(0);
