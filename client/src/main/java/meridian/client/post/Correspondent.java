@@ -20,6 +20,7 @@ final class Correspondent {
     static final int MAX_STANDING_BYTES = 32 << 20;
 
     private static final int MAX_LINES = 8;
+    private static final int FEW = 16;
 
     /// A letter that stands for this long may be waiting for a gateway that is not known yet.
     private static final long CALL_NANOS = 200_000_000;
@@ -59,6 +60,12 @@ final class Correspondent {
         letter.isWithdrawn = true;
         standingBytes -= letter.weight();
         return true;
+    }
+
+    boolean isBehind() {
+        return standing.size() > FEW
+                && !lines.isEmpty()
+                && lines.values().stream().allMatch(Line::isBehind);
     }
 
     void tell(byte[] letter) {

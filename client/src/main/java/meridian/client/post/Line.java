@@ -19,9 +19,10 @@ public final class Line {
     private static final int MAX_RECEIPTS = 4096;
 
     /// Each frame wakes a relay and another gateway, so letters gather for this long after one.
-    private static final long GATHERING_NANOS = 2_000_000;
+    private static final long GATHERING_NANOS = 4_000_000;
 
     private static final long LEAST_PATIENCE_NANOS = 250_000_000;
+    private static final long BEHIND_NANOS = 1_000_000_000;
     private static final long DEAD_NANOS = 3_000_000_000L;
     private static final long IDLE_NANOS = 600_000_000_000L;
 
@@ -34,6 +35,7 @@ public final class Line {
     private final ArrayDeque<Letter> unsent = new ArrayDeque<>();
     private final LinkedHashMap<Long, Sent> unacknowledged = new LinkedHashMap<>();
     private final List<Long> receipts = new ArrayList<>();
+    private final long openedNanos;
     private Peer.Node route;
     private int unsentBytes;
     private int unacknowledgedBytes;
@@ -52,7 +54,7 @@ public final class Line {
         this.card = card;
         this.keys = keys;
         this.route = route;
-        heardNanos = nextFrameNanos = loop.nanoTime();
+        openedNanos = heardNanos = nextFrameNanos = loop.nanoTime();
     }
 
     /// Proven by its payment key.
@@ -72,6 +74,22 @@ public final class Line {
     /// One on which nothing has come yet may rest on a card that a relay has repeated.
     long silenceNanos() {
         return highestHeard == 0 ? Long.MAX_VALUE : loop.nanoTime() - heardNanos;
+    }
+
+    /// The other end is alive, but what it acknowledges has long been waiting.
+    boolean isBehind() {
+        return !unacknowledged.isEmpty()
+                && silenceNanos() < BEHIND_NANOS
+                && heardNanos
+                                - Math.max(
+                                        openedNanos,
+                                        unacknowledged
+                                                .firstEntry()
+                                                .getValue()
+                                                .letters
+                                                .getFirst()
+                                                .madeNanos)
+                        > BEHIND_NANOS;
     }
 
     boolean hasEnded() {

@@ -87,6 +87,11 @@ public final class Post {
         return letter;
     }
 
+    /// Whether a bank answers, and yet none of its gateways keeps up with the letters.
+    public boolean isBehind(int bank) {
+        return correspondent(bank).isBehind();
+    }
+
     public void withdraw(int bank, Letter letter) {
         if (correspondent(bank).withdraw(letter)) standingBytes -= letter.weight();
     }

@@ -55,6 +55,10 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> send(Call call) {
+        // A verdict ends work that was let in, so refusing it would turn an overload into time-outs.
+        if (isOverloaded(call) && !Pacs008.beginsAsVerdict(call.request().body()))
+            throw new HttpError(
+                    429, "overloaded", "earlier payments are more than can be served soon; this request did nothing");
         Posted posted =
                 Pacs008.readAndKeep(call.request().body(), call.request().header("Content-Type"), MAX_TRANSACTIONS);
         return switch (posted.kind()) {
@@ -70,6 +74,17 @@ final class MessageRoutes {
                                         message, call.tenant().name())));
             case VERDICT -> judge(call, atMost(MAX_TRANSACTIONS, allIn(posted, SystemVerdict::allIn)));
         };
+    }
+
+    /// The probe is a call with no verdicts, which passes the same threads as a payment.
+    private static boolean isOverloaded(Call call) {
+        return call.request().isOverloaded()
+                || call.tenant()
+                        .lag()
+                        .refuses(() -> call.tenant()
+                                .exchange()
+                                .judge(List.of(), Duration.ZERO)
+                                .thenRunAsync(() -> {}, call.request().thread()));
     }
 
     private static <T> List<T> allIn(Posted posted, Function<Element, List<T>> reader) {
@@ -134,7 +149,10 @@ final class MessageRoutes {
         Exchange exchange = exchange(call);
         return IsoRoutes.pay(call, posted.document(), call.tenant()::translatorByBank, payments -> {
             Duration timeout = call.writeTimeout();
-            return inTime(exchange.pay(IsoRoutes.settler(call), payments, cuttings, call.await(), timeout), timeout);
+            var settling = exchange.pay(IsoRoutes.settler(call), payments, cuttings, call.await(), timeout);
+            Lag lag = call.tenant().lag();
+            lag.count(payments.size());
+            return inTime(settling, timeout).whenComplete((_, _) -> lag.count(-payments.size()));
         });
     }
 

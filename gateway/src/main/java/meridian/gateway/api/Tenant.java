@@ -46,6 +46,7 @@ public final class Tenant {
     private final IsoSettings iso;
     private final SaltKeys saltKeys;
     private final ExchangeHost exchange;
+    private final Lag lag = new Lag(System::nanoTime);
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
 
@@ -138,6 +139,10 @@ public final class Tenant {
 
     IsoSettings iso() {
         return iso;
+    }
+
+    Lag lag() {
+        return lag;
     }
 
     Exchange exchange() {

@@ -114,6 +114,16 @@ final class Case {
                 && (other.amount() == amount || (identity.hasUetr() && other.isSealed()));
     }
 
+    boolean isMadeBy(int payer, Note.Offer offer) {
+        return ticket.payer() == payer
+                && ticket.deadlineMs() == offer.deadlineMs()
+                && xml.equals(offer.xml())
+                && seal.equals(Seal.of(
+                        offer.keyId(),
+                        offer.salt().array(),
+                        message.transactions().getFirst().content()));
+    }
+
     boolean isAccepted() {
         return code != null && code.isEmpty();
     }

@@ -100,7 +100,7 @@ final class Desk implements Credits.Listener {
 
     /// One that there is no room for is dropped, which its payer takes for silence.
     void offered(Line line, Note.Offer offer) {
-        Case made = Case.of(line.bank(), offer, gateway.genesis(), arrived++);
+        Case made = caseOf(line.bank(), offer);
         Case known = open.get(made.ticket.ref());
         if (known != null && !(known.isOverdue && offer.deadlineMs() > known.ticket.deadlineMs())) {
             known.madeOn(line);
@@ -121,6 +121,14 @@ final class Desk implements Credits.Listener {
         made.arrivedNanos = loop.nanoTime();
         held.add(made);
         review(made);
+    }
+
+    /// Copies come when this gateway is slow, so they must not be parsed again.
+    private Case caseOf(int payer, Note.Offer offer) {
+        for (Case known : byId.getOrDefault(offer.id(), List.of())) {
+            if (known.isMadeBy(payer, offer)) return known;
+        }
+        return Case.of(payer, offer, gateway.genesis(), arrived++);
     }
 
     /// Takes the verdict of the bank's system, unless the offer has one or has ended.

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 /// Sends the payee's verdicts, with one signature for all those of a tick. An acceptance leaves only once the bank's
 /// writer has reserved the payment for that payer. It belongs to the exchange's loop.
 final class Notary {
-    private static final long TICK_NANOS = 2_000_000;
+    /// Each tick costs a signature here, and a frame and a check at every payer in it.
+    private static final long TICK_NANOS = 6_000_000;
+
     private static final Duration WRITER_TIMEOUT = Duration.ofMillis(500);
 
     private record Due(SignedVerdict.Word word, List<Line> lines) {}
@@ -59,7 +61,7 @@ final class Notary {
     private void planReserving() {
         if (isReserving || wanted.isEmpty()) return;
         isReserving = true;
-        loop.post(this::reserve);
+        loop.after(Math.max(0, nextSigningNanos - loop.nanoTime()), this::reserve);
     }
 
     private void reserve() {

@@ -62,7 +62,7 @@ final class Offers {
         if (earlier != null) return earlier.heard;
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
-        Letter letter = post.send(payee, offer);
+        Letter letter = post.isBehind(payee) ? null : post.send(payee, offer);
         if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
         var made = new Open(
                 ref,

@@ -39,6 +39,9 @@ final class RocksFates implements FateStore, AutoCloseable {
     private final Options options = new Options()
             .setCreateIfMissing(true)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
+            // Nearly every id that is looked up is new.
+            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtableWholeKeyFiltering(true)
             .setTableFormatConfig(
                     new BlockBasedTableConfig().setFilterPolicy(filter).setBlockCache(CACHE))
             .setStatsDumpPeriodSec(0)

@@ -18,6 +18,9 @@ import meridian.protocol.port.Loop;
 /// out again until it has a verdict, and anything else a few times unless its page is acknowledged. It belongs to the
 /// exchange's loop.
 public final class Tray {
+    /// Each page costs a call, and its verdicts another, so what arrives gathers for this long after one.
+    private static final long GATHERING_NANOS = 5_000_000;
+
     private static final long OFFER_PAUSE_NANOS = 1_000_000_000;
     private static final List<Duration> OUTCOME_PAUSES =
             List.of(Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofSeconds(60));
@@ -61,9 +64,7 @@ public final class Tray {
             slot.dueNanos = now();
             byRef.put(ref, slot);
             byDue.add(slot);
-            if (polls.isEmpty() || isServingPlanned) return;
-            isServingPlanned = true;
-            loop.post(Tray.this::serve);
+            planServing();
         }
 
         void remove(Ticket.Ref ref) {
@@ -95,6 +96,7 @@ public final class Tray {
     private final SequencedMap<Long, List<Slot>> pages = new LinkedHashMap<>();
     private long added;
     private long nextAck;
+    private long nextPageNanos;
     private boolean isServingPlanned;
 
     /// @param firstAck drawn at random, so that another life's acknowledges nothing here
@@ -137,7 +139,8 @@ public final class Tray {
         }
         var poll = new Poll(limit, now() + timeout.toNanos(), new CompletableFuture<>());
         polls.add(poll);
-        serve();
+        if (nextPageNanos <= now()) serve();
+        else if (hasDue()) planServing();
         if (polls.size() > MAX_POLLS) answer(polls.removeFirst());
         if (!timeout.isPositive() && polls.removeLastOccurrence(poll)) answer(poll);
         return poll.answer;
@@ -150,11 +153,25 @@ public final class Tray {
         }
     }
 
+    private boolean hasDue() {
+        return offers.hasDue() || notices.hasDue() || outcomes.hasDue();
+    }
+
+    private void planServing() {
+        if (polls.isEmpty() || isServingPlanned) return;
+        isServingPlanned = true;
+        Runnable serving = () -> {
+            isServingPlanned = false;
+            serve();
+        };
+        long waitNanos = nextPageNanos - now();
+        if (waitNanos > 0) loop.after(waitNanos, serving);
+        else loop.post(serving);
+    }
+
     /// The newest poll comes first, since an old one is likelier to have lost its caller.
     private void serve() {
-        isServingPlanned = false;
-        while (!polls.isEmpty() && (offers.hasDue() || notices.hasDue() || outcomes.hasDue()))
-            answer(polls.removeLast());
+        while (!polls.isEmpty() && hasDue()) answer(polls.removeLast());
     }
 
     private void answer(Poll poll) {
@@ -181,6 +198,7 @@ public final class Tray {
                     bytes += notice.xml().size();
             }
         }
+        nextPageNanos = now() + (messages.isEmpty() || hasDue() ? 0 : GATHERING_NANOS);
         long ack = nextAck++;
         if (!handed.isEmpty()) pages.put(ack, handed);
         if (pages.size() > PAGES_KEPT) pages.pollFirstEntry();

@@ -32,6 +32,8 @@ final class Envelope {
             "LqdtyCdtTrf", "camt.050",
             "FIToFIPmtCxlReq", "camt.056");
 
+    private static final Set<String> IDS = Set.of("MsgId", "Id");
+
     /// With which the standard's messages begin.
     private static final Set<String> HEADERS = Set.of("GrpHdr", "MsgHdr", "Assgnmt");
 
@@ -48,6 +50,10 @@ final class Envelope {
     Envelope(XMLStreamReader2 xml, int maxTransactions) {
         this.xml = xml;
         room = maxTransactions;
+    }
+
+    static boolean isMessage(String element) {
+        return element.equals(Kind.PAYMENT.root) || TYPES_BY_ELEMENT.containsKey(element);
     }
 
     /// It keeps the messages whole if it reads from a [Recorder].
@@ -147,7 +153,7 @@ final class Envelope {
             else if (event == XMLStreamConstants.END_ELEMENT) depth--;
             else if (event == XMLStreamConstants.CHARACTERS && isInId)
                 id = xml.getText().strip();
-            isInId = id.isEmpty() && xml.isStartElement() && xml.getLocalName().matches("MsgId|Id");
+            isInId = id.isEmpty() && xml.isStartElement() && IDS.contains(xml.getLocalName());
         }
         return fits(id) ? id : NO_ID;
     }

@@ -139,7 +139,9 @@ final class MessageReader {
         if (value.codePointCount(0, value.length()) > field.maxLength) {
             throw malformed(field.path() + " is longer than " + field.maxLength + " characters");
         }
-        if (value.chars().anyMatch(Character::isISOControl)) throw malformed(field.path() + " has a control character");
+        for (int i = 0; i < value.length(); i++) {
+            if (Character.isISOControl(value.charAt(i))) throw malformed(field.path() + " has a control character");
+        }
         if (values.put(field, value) != null) throw malformed(field.path() + " is given twice");
     }
 

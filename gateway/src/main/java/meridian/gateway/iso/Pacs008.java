@@ -10,7 +10,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
 import meridian.gateway.json.Invalid;
 import org.codehaus.stax2.XMLStreamReader2;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,19 @@ public final class Pacs008 {
     private static final Pattern MESSAGE_TYPE = Pattern.compile("[a-z]{4}\\.[0-9]{3}\\.[0-9]{3}\\.[0-9]{2}");
     private static final Pattern CHARSET =
             Pattern.compile(";\\s*charset\\s*=\\s*\"?([^\\s\";]+)", Pattern.CASE_INSENSITIVE);
+
+    private static final String STANDARD_NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:";
+
+    /// Every reader knows these from the start. It interns any other name anew for each document.
+    private static final String USUAL_NAMES = """
+            Document FIToFICstmrCdtTrf GrpHdr MsgId CreDtTm NbOfTxs CtrlSum TtlIntrBkSttlmAmt IntrBkSttlmDt SttlmInf
+            SttlmMtd ClrSys Cd Prtry PmtTpInf SvcLvl LclInstrm CtgyPurp InstgAgt InstdAgt FinInstnId BICFI BIC
+            ClrSysMmbId ClrSysId MmbId CdtTrfTxInf PmtId InstrId EndToEndId TxId UETR IntrBkSttlmAmt Ccy AccptncDtTm
+            InstdAmt ChrgBr UltmtDbtr Dbtr DbtrAcct DbtrAgt CdtrAgt Cdtr CdtrAcct UltmtCdtr Nm PstlAdr StrtNm BldgNb
+            PstCd TwnNm CtrySubDvsn Ctry AdrLine Id IBAN Othr OrgId PrvtId LEI Purp RmtInf Ustrd Strd CdtrRefInf Tp
+            CdOrPrtry Ref FIToFIPmtStsRpt OrgnlGrpInfAndSts OrgnlGrpInf OrgnlMsgId OrgnlMsgNmId GrpSts TxInfAndSts StsId
+            OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR TxSts StsRsnInf Rsn AcctSvcrRef OrgnlTxRef
+            """;
 
     private static final XMLInputFactory PARSERS = parsers();
 
@@ -71,6 +86,24 @@ public final class Pacs008 {
         return read(body, contentType, maxTransactions, true);
     }
 
+    /// Whether a document's first message is a pacs.002. It reads no further than that one's start.
+    public static boolean beginsAsVerdict(byte[] body) {
+        try {
+            XMLStreamReader xml = PARSERS.createXMLStreamReader(new ByteArrayInputStream(body));
+            try {
+                while (xml.hasNext()) {
+                    if (xml.next() == XMLStreamConstants.START_ELEMENT && Envelope.isMessage(xml.getLocalName()))
+                        return xml.getLocalName().equals(Kind.VERDICT.root);
+                }
+                return false;
+            } finally {
+                xml.close();
+            }
+        } catch (XMLStreamException _) {
+            return false;
+        }
+    }
+
     /// Reads what [Recast] has written.
     static Message readRecast(byte[] document, boolean isFlagged) {
         try {
@@ -105,8 +138,9 @@ public final class Pacs008 {
     }
 
     static String typeIn(@Nullable String namespace) {
-        Matcher type = MESSAGE_TYPE.matcher(Objects.requireNonNullElse(namespace, ""));
-        boolean isMessage = type.find()
+        if (namespace == null) return NAME;
+        Matcher type = MESSAGE_TYPE.matcher(namespace);
+        boolean isMessage = type.find(namespace.startsWith(STANDARD_NAMESPACE) ? STANDARD_NAMESPACE.length() : 0)
                 && !type.group().startsWith("head.")
                 && !type.group().startsWith("nvlp.");
         return isMessage ? type.group() : NAME;
@@ -133,6 +167,7 @@ public final class Pacs008 {
         factory.getConfig().doInternNsURIs(false);
         // Lazy parsing would report some errors later, and as unchecked exceptions.
         factory.getConfig().doParseLazily(false);
+        for (String name : USUAL_NAMES.strip().split("\\s+", -1)) factory.addSymbol(name);
         return factory;
     }
 }

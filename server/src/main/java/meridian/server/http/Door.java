@@ -43,9 +43,14 @@ final class Door {
         unanswered = new Backlog(now);
     }
 
+    boolean refusesWrites(long now) {
+        return unanswered.refuses(now);
+    }
+
     /// @throws HttpError if the write would wait too long
     Pass enter(Work write, long announcedBytes, long now) {
-        if ((write != Work.WRITE_IN_OUTAGE && unanswered.refuses(now)) || unread.refuses(now))
+        boolean joinsTheUnanswered = write == Work.WRITE || write == Work.WRITE_IN_TURN;
+        if ((joinsTheUnanswered && refusesWrites(now)) || unread.refuses(now))
             throw Exchange.overloaded("earlier writes are more than can be served soon");
         long bytes = HEAD_BYTES + announcedBytes;
         return new Pass(unread.enter(bytes), write == Work.WRITE ? unanswered.enter(bytes) : null);

@@ -48,6 +48,8 @@ final class Exchange {
     void passDoor(long announcedBytes) {
         if (request.work() != Work.OTHER && request.work() != Work.READ)
             pass = party.door().enter(request.work(), announcedBytes, System.nanoTime());
+        if (request.work() == Work.WRITE_OR_REPLY && party.door().refusesWrites(System.nanoTime()))
+            request.setOverloaded();
     }
 
     /// Its body has come, or the server is holding it back.

@@ -35,6 +35,7 @@ public final class Request {
     private int weight = 1;
     private Work work = Work.OTHER;
     private volatile boolean isTurnedAway;
+    private boolean isOverloaded;
     private LongConsumer account = _ -> {};
     private final @Nullable Token token;
     private final String path;
@@ -181,6 +182,15 @@ public final class Request {
 
     Work work() {
         return work;
+    }
+
+    /// For the handler of a [Work#WRITE_OR_REPLY]: whether a write would have been refused by its head.
+    public boolean isOverloaded() {
+        return isOverloaded;
+    }
+
+    void setOverloaded() {
+        isOverloaded = true;
     }
 
     /// For a handler to say, before it answers, that it had no room for some of this write. The party's next writes

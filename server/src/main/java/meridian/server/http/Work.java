@@ -11,6 +11,10 @@ public enum Work {
     /// A write that may wait for another, so its wait shows no overload. It counts until its handler has taken it.
     WRITE_IN_TURN,
 
+    /// A write that waits for another party, or the reply that ends such a wait. Only its body tells which, so its
+    /// handler does the refusing when the party is [overloaded][Request#isOverloaded].
+    WRITE_OR_REPLY,
+
     /// A write that the handler cannot serve for a reason of its own, which the caller should hear. It is refused only
     /// if bodies come faster than they can be read.
     WRITE_IN_OUTAGE,
