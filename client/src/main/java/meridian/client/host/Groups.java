@@ -3,6 +3,7 @@ package meridian.client.host;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import meridian.transport.loop.SharedThreads;
 import meridian.transport.loop.SocketLoop;
@@ -18,8 +19,12 @@ final class Groups implements AutoCloseable {
     /// A process with very many banks has mostly quiet ones, of which only so many often share a packet.
     private static final int MANY = 32;
 
-    /// One gateway's loop, and the threads for its network.
-    record Place(SocketLoop loop, NetworkThreads lanes) {}
+    /// One gateway's loop, the threads for its network, and the loops of its group.
+    record Place(SocketLoop loop, NetworkThreads lanes, List<SocketLoop> group) {
+        boolean isCrowded() {
+            return group.size() > FEW;
+        }
+    }
 
     /// @param laterLanes for those that join once it has a few, who share the connections for questions too
     private record Group(SocketThread thread, NetworkThreads lanes, NetworkThreads laterLanes, List<SocketLoop> loops) {
@@ -45,7 +50,7 @@ final class Groups implements AutoCloseable {
         if (hasOwnConnections) lanes = threads.withUrgentLanesOn(group.thread).sharingQuestions();
         group.loops.add(group.thread.newLoop(name, onFailure));
         group.loops.getLast().keepInStepWith(group.loops.getFirst());
-        return new Place(group.loops.getLast(), lanes);
+        return new Place(group.loops.getLast(), lanes, group.loops);
     }
 
     /// Groups grow past a few only once their threads could fill half of the cores.
@@ -61,7 +66,7 @@ final class Groups implements AutoCloseable {
     private Group addGroup() {
         SocketThread thread = urgent.next();
         NetworkThreads lanes = threads.withUrgentLanesOn(thread);
-        groups.add(new Group(thread, lanes, lanes.sharingQuestions(), new ArrayList<>()));
+        groups.add(new Group(thread, lanes, lanes.sharingQuestions(), new CopyOnWriteArrayList<>()));
         return groups.getLast();
     }
 

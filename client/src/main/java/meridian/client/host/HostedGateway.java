@@ -52,6 +52,7 @@ public final class HostedGateway implements AutoCloseable {
     private final AutomaticBackups backups;
     private final RocksStore store;
     private final Path data;
+    private final Groups.Place place;
     private final SocketLoop loop;
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
@@ -82,7 +83,7 @@ public final class HostedGateway implements AutoCloseable {
         var owner = BackupOwner.of(genesis.domain(scheme), bank, config.handovers());
         backups = new AutomaticBackups(config.backups(), data, owner, config.paymentKey());
         store = backups.openStore(resources);
-        Groups.Place place = groups.join("gateway-" + bank, this::crashed);
+        place = groups.join("gateway-" + bank, this::crashed);
         loop = place.loop();
         given = config.roster();
         Roster kept = store.roster(genesis);
@@ -260,6 +261,11 @@ public final class HostedGateway implements AutoCloseable {
     }
 
     private final class CurrentNetwork implements Network {
+        @Override
+        public boolean isCrowded() {
+            return place.isCrowded();
+        }
+
         @Override
         public void send(Peer to, Message message) {
             network.send(to, message);

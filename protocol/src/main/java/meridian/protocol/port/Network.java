@@ -15,6 +15,11 @@ public interface Network {
         return List.of();
     }
 
+    /// Whether so many others send on its connections that what is sent at one moment usually shares a packet.
+    default boolean isCrowded() {
+        return false;
+    }
+
     default void broadcast(Collection<? extends Peer> to, Message message) {
         for (Peer peer : to) send(peer, message);
     }

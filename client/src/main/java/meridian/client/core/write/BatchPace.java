@@ -21,6 +21,11 @@ final class BatchPace {
     /// Timers go by another clock, so one may fire just before the tick that it was set for.
     private static final long EARLY_TIMER_NANOS = 100_000;
 
+    /// An idle gateway's tick is about this part of the quickest time, so it adds a sixteenth to the mean wait.
+    private static final int IDLE_TICK_DIVISOR = 8;
+
+    private static final int MOST_IDLE_TICKS = 2;
+
     private final long leastNanos;
     private long quickestNanos = Long.MAX_VALUE;
     private long medianDelayNanos;
@@ -45,6 +50,14 @@ final class BatchPace {
         if (tickNanos == 0) return intervalNanos;
         long earliestNanos = wallNanos + intervalNanos - leastNanos + EARLY_TIMER_NANOS;
         return (earliestNanos / tickNanos + 1) * tickNanos - wallNanos;
+    }
+
+    /// How long an idle gateway waits to share its neighbours' packets. That is worth no wait if the members are near.
+    long untilIdleTick(Duration tick, long wallNanos) {
+        long tickNanos = tick.isZero() ? leastNanos : tick.toNanos();
+        if (leastNanos == 0) return 0;
+        long ticks = Math.min((quickestNanos / IDLE_TICK_DIVISOR + tickNanos / 2) / tickNanos, MOST_IDLE_TICKS);
+        return ticks == 0 ? 0 : Math.floorMod(-wallNanos, ticks * tickNanos);
     }
 
     void certifiedAfter(long tookNanos, long sinceLastNanos) {

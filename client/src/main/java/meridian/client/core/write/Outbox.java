@@ -76,6 +76,7 @@ public final class Outbox {
     private int inFlightBytes;
     private long nextSigningNanos;
     private boolean flushPlanned;
+    private boolean hasJustRested;
     private boolean signing;
     private boolean abandoned;
     private long progressNanos;
@@ -204,6 +205,7 @@ public final class Outbox {
     /// Signs what the window has room for once the interval has passed, and a large full batch at once. Small ones wait
     /// even if they are full, so that they share packets.
     public void flush() {
+        awaitNeighbours();
         long waitNanos = nextSigningNanos - loop.nanoTime();
         boolean due = !flushPlanned && waitNanos <= 0;
         for (Parcel next = queued.peek(); next != null && !signing && fitsWindow(next); next = queued.peek()) {
@@ -339,10 +341,25 @@ public final class Outbox {
         return oldest == null ? 0 : loop.nanoTime() - oldest.signedNanos();
     }
 
+    /// On crowded connections even an idle gateway signs on a tick, or each small bank's transfer would be a packet
+    /// to every member.
+    private void awaitNeighbours() {
+        boolean wasIdle = !flushPlanned && !hasJustRested && !signing;
+        hasJustRested = false;
+        if (wasIdle
+                && queued.size() == 1
+                && environment.network().isCrowded()
+                && nextSigningNanos - loop.nanoTime() <= 0)
+            nextSigningNanos = loop.nanoTime() + pace.untilIdleTick(settings.batchTick(), loop.wallNanos());
+    }
+
     private void planFlush(long waitNanos) {
         if (flushPlanned) return;
         flushPlanned = true;
-        inbox.restFor(waitNanos, () -> flushPlanned = false);
+        inbox.restFor(waitNanos, () -> {
+            flushPlanned = false;
+            hasJustRested = true;
+        });
     }
 
     /// Hashing is a quarter of a busy loop's work, so a large batch is signed beside it, and the next waits for that.

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchPaceTest {
     private static final long MILLI = 1_000_000;
@@ -41,6 +43,13 @@ class BatchPaceTest {
         assertEquals(3 * MILLI, pace.untilTick(6 * MILLI, tick, 1017 * MILLI));
         assertEquals(99 * MILLI, pace.untilTick(100 * MILLI, tick, 1001 * MILLI));
         assertEquals(3 * MILLI, pace.untilTick(6 * MILLI, Duration.ZERO, 1017 * MILLI));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 0", "35, 5", "90, 11", "5000, 11"})
+    void anIdleGatewaysTickGrowsWithTheDistance(long tookMillis, long waitMillis) {
+        certify(1, tookMillis);
+        assertEquals(waitMillis * MILLI, pace.untilIdleTick(Duration.ZERO, 1201 * MILLI));
     }
 
     private void certify(int batches, long millis) {
