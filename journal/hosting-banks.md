@@ -78,8 +78,5 @@ indexes could use up. One is now unbounded and the other has eight.
 ## What is left
 
 - Signature checks were already shared, and are 4% of the loops' and sockets' time. Sharing whole certificates' checks would gain nothing.
-- The rest of that profile is flat: sending 16%, receiving 20%, assembling certificates 18%, and each bank's witness 14%.
-  The witnesses also hold much of the heap, up to 4 MB each. One for a process would change who keeps and sends evidence.
+- The witnesses, the flushes and the groups were [taken up next](small-bank-cost.md).
 - An idle bank still polls twice a second and pings each connection, on which failover and the notice of a silent node rest.
-- A paying bank still flushes its index every 4 s, which makes most of the remaining syncs and open files. Flushing less often would lengthen every
-  bank's catching up after a blackout.
