@@ -61,12 +61,7 @@ public record BankState(
         FeedHead feed = FeedHead.read(in);
         var day = MarkedNumber.read(in);
         return new BankState(
-                head,
-                lastResult,
-                lastResultHeight,
-                feed,
-                day.number(),
-                day.moreFollows() ? Usage.read(in) : Usage.NONE);
+                head, lastResult, lastResultHeight, feed, day.number(), day.rest(in, Usage::read, Usage.NONE));
     }
 
     @Override

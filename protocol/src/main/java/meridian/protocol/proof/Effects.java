@@ -55,7 +55,7 @@ public record Effects(
         var day = MarkedNumber.read(in);
         // Each of those holds left two balances.
         int most = balances.size() / (2 * Long.BYTES);
-        List<Reference> references = day.moreFollows() ? in.list(most, Reference::read) : List.of();
+        List<Reference> references = day.rest(in, more -> more.list(most, Reference::read), List.of());
         var effects = new Effects(balances, expired, day.number() & ~HAS_TIME, references);
         if ((day.number() & HAS_TIME) == 0) return effects;
         Effects timed = effects.at(in.u64());

@@ -1,5 +1,7 @@
 package meridian.protocol.proof;
 
+import java.util.function.Function;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -10,6 +12,14 @@ record MarkedNumber(long number, boolean moreFollows) implements Writable {
     static MarkedNumber read(Reader in) {
         long bits = in.i64();
         return new MarkedNumber(bits & Long.MAX_VALUE, bits < 0);
+    }
+
+    /// The fields that follow, or `none`, which is never written out.
+    <T> T rest(Reader in, Function<Reader, T> read, T none) {
+        if (!moreFollows) return none;
+        T fields = read.apply(in);
+        MalformedException.require(!fields.equals(none), "further fields are announced, and say nothing");
+        return fields;
     }
 
     @Override
