@@ -1,5 +1,5 @@
 /* Gives back each packet of a tun device after a delay, which needs no netem in the kernel.
- * usage: delay_line DEVICE TICK_US DELAY_US...    One delay for each site, and site S is 10.77.S.0/24. */
+ * usage: delay_line DEVICE TICK_US DELAY_US...    One delay for each site, and site S is 10.201.S.0/24. */
 #include <fcntl.h>
 #include <linux/if.h>
 #include <linux/if_tun.h>

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .shell import run
 
-ROUTER = "10.77.0.1"
+ROUTER = "10.201.0.1"
 MTU = 60000
 # Both ends of a link have this address, so neither needs ARP.
 MAC = "02:00:00:00:00:01"
@@ -28,12 +28,12 @@ class Port:
 
     @property
     def address(self) -> str:
-        return f"10.77.{self.site}.{self.number}"
+        return f"10.201.{self.site}.{self.number}"
 
 
 def open_router() -> None:
     run("sysctl", "-q", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.default.rp_filter=0")
-    _ip("link set lo up", f"address add {ROUTER}/32 dev lo", "route add blackhole 10.77.0.0/16")
+    _ip("link set lo up", f"address add {ROUTER}/32 dev lo", "route add blackhole 10.201.0.0/16")
     run("mount", "--mkdir", "-t", "tmpfs", "namespaces", "/run/netns")
 
 
@@ -44,7 +44,7 @@ def delay(port: Port, cores: set[int], round_trips_ms: Sequence[int], tick_us: i
         run("cc", "-O2", "-o", program, Path(__file__).with_name("delay_line.c"))
     line, table = f"delay{port.number}", 100 + port.number
     _ip(f"tuntap add {line} mode tun", f"link set {line} mtu {MTU} txqueuelen 20000 up",
-        f"route add default dev {line} table {table}", f"route add throw 10.77.{port.site}.0/24 table {table}",
+        f"route add default dev {line} table {table}", f"route add throw 10.201.{port.site}.0/24 table {table}",
         f"rule add iif {port.link} table {table}")
     one_way_us = [str(round_trip * 500) for round_trip in round_trips_ms]
     process = subprocess.Popen([program, line, str(tick_us), *one_way_us], start_new_session=True)
