@@ -56,7 +56,8 @@ class View:
         return {other for other in self.seats if self.sites[other] == self.sites[seat]}
 
     def wishes(self, member: int, first_heard: int, opener_lies: bool) -> set[int]:
-        wished = set() if self.without is Rule.OPENERS_SITE_RESTS else self.site_of(0)
+        is_needed = len(self.site_of(0).union(range(first_heard))) > self.faults
+        wished = set() if is_needed or self.without is Rule.OPENERS_SITE_RESTS else self.site_of(0)
         if self.without is Rule.SITES_FROM_THE_ROSTER and opener_lies:
             wished.add(member)
         if self.without is not Rule.FIRST_HEARD_OPENER_RESTS:

@@ -243,7 +243,7 @@ public sealed interface ConsensusMessage extends Message {
     /// @param windowBytes how much the sender keeps in flight when it leads, or zero if it cannot lead in this view
     /// @param sentNanos the sender's clock
     /// @param echoNanos the receiver's last `sentNanos` plus the time that the sender has held it, or zero
-    /// @param syncNanos how long the syncs of the sender's signing record take
+    /// @param syncNanos how long the syncs of the sender's signing record take, with half the wait in its queues
     /// @param reading the sender's newest, which is all here that is signed
     record Heartbeat(
             long epoch,

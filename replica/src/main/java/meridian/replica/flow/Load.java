@@ -88,6 +88,11 @@ public final class Load {
         return (long) (timing.nanos(Span.COLD_ALLOWANCE) * Math.max(0, 1 - warmth));
     }
 
+    /// How long messages and batches waited here to be read, when that was last looked at.
+    public long queuedNanos() {
+        return lateNanos;
+    }
+
     public long syncNanos() {
         return syncNanos;
     }

@@ -40,6 +40,7 @@ public final class Obligations {
     private final Load load;
     private final Map<Integer, Claim> claims = new HashMap<>();
     private long farthestNanos;
+    private boolean awaitsFirstBlock = true;
     private long awaitedHeight;
     private long awaitedSinceNanos;
 
@@ -55,6 +56,7 @@ public final class Obligations {
     /// One block at a time is timed: the newest that the leader has proposed, or else the next that it owes.
     public void progressed(long finalHeight, long proposedHeight, long proposedNanos, long nowNanos) {
         if (finalHeight >= awaitedHeight) {
+            awaitsFirstBlock = false;
             awaitedHeight = Math.max(finalHeight + 1, proposedHeight);
             awaitedSinceNanos = nowNanos + timing.nanos(Span.IDLE_INTERVAL);
         }
@@ -71,8 +73,12 @@ public final class Obligations {
         farthestNanos = roundTripNanos;
     }
 
+    /// The opener may enter its view a trip after this node, and its first block brings all that has waited
+    /// meanwhile.
     public Doubt overdue(long nowNanos) {
-        return nowNanos - awaitedSinceNanos > timeouts.blockNanos(nowNanos) ? Doubt.STALLED : Doubt.NONE;
+        long openingNanos =
+                awaitsFirstBlock ? Math.min(2 * timeouts.roundTripNanos(), timing.nanos(Span.LOAD_ALLOWANCE)) : 0;
+        return nowNanos - awaitedSinceNanos > timeouts.blockNanos(nowNanos) + openingNanos ? Doubt.STALLED : Doubt.NONE;
     }
 
     /// Times the leader and never a bank: it is blamed only for a batch that is next in its chain and that this

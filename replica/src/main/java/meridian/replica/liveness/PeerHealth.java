@@ -236,13 +236,21 @@ public final class PeerHealth {
     }
 
     /// A site that has just gone dark would make the quorum seem nearer than it is, just when the backlog must
-    /// drain.
+    /// drain. So a member is left out once it has been silent for a heartbeat longer than those that the quorum
+    /// needs.
     private List<Contact> presentToMake(int members, long nowNanos) {
         List<Contact> able = ableToMake(members, nowNanos).toList();
-        List<Contact> present = able.stream()
-                .filter(contact -> nowNanos - contact.heardNanos < 2 * timing.nanos(Span.HEARTBEAT_INTERVAL))
+        long neededNanos = able.stream()
+                .mapToLong(contact -> nowNanos - contact.heardNanos)
+                .sorted()
+                .limit(members - 1L)
+                .max()
+                .orElse(0);
+        long beatNanos = timing.nanos(Span.HEARTBEAT_INTERVAL);
+        long silenceNanos = Math.max(neededNanos, beatNanos) + beatNanos;
+        return able.stream()
+                .filter(contact -> nowNanos - contact.heardNanos < silenceNanos)
                 .toList();
-        return present.size() + 1 >= members ? present : able;
     }
 
     /// Those that vote, if they are so many together with this node. A member that is only heard is in no quorum.

@@ -10,8 +10,8 @@ import meridian.protocol.roster.SeatOrder;
 public final class Understudies {
     private Understudies() {}
 
-    /// A bit for each seat in the next opener's site, and for the first opener that this member hears. A site with
-    /// over f seats takes the quorum with it anyway.
+    /// A bit for each seat in the next opener's site, and for the first opener that this member hears. A site whose
+    /// loss would leave no quorum anyway does not rest.
     ///
     /// Everybody seconds a member's request to be skipped, and a liar can choose who hears it. So no member asks
     /// for itself because of whom it hears.
@@ -19,11 +19,13 @@ public final class Understudies {
         var sites = new SeatOrder(roster);
         int opener = committee.leaderSeat(view + 1);
         long seats = 0;
+        long lost = 1L << opener;
         for (int seat = 0; seat < committee.size(); seat++) {
             if (seat != opener && sites.shareASite(committee.member(opener), committee.member(seat)))
                 seats |= 1L << seat;
+            if (seat != self && isGone.test(seat)) lost |= 1L << seat;
         }
-        if (Long.bitCount(seats) >= committee.faults()) seats = 0;
+        if (Long.bitCount(seats | lost) > committee.faults()) seats = 0;
         int heard = opener;
         while (heard != self && isGone.test(heard)) heard = (heard + 1) % committee.size();
         return heard == opener || heard == self ? seats : seats | 1L << heard;

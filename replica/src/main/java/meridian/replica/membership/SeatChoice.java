@@ -28,13 +28,15 @@ final class SeatChoice {
         this.lost = state.lostSeats(now);
     }
 
-    /// The best of these standbys for a member's seat, beside the moves that the same act makes.
+    /// The best of these standbys for a member's seat, beside the moves that the same act makes. A site with few
+    /// seats comes first, since one that has f leaves no vote to spare when it is lost.
     Optional<Move> replacement(String member, List<String> standbys, List<Move> beside) {
         var allowed =
                 standbys.stream().filter(standby -> state.epochAllowance(now).allows(new Move(member, standby)));
         Reseating soFar = Move.together(beside);
         var seating = new Seating(roster, soFar, roster.committee().size());
-        return best(allowed, soFar, Comparator.comparing(standby -> seating.after(new Move(member, standby))))
+        Comparator<String> byCrowding = Comparator.comparing(standby -> seating.after(new Move(member, standby)));
+        return best(allowed, soFar, byCrowding.thenComparing(seating.roomiestFirst()))
                 .map(standby -> new Move(member, standby));
     }
 

@@ -79,6 +79,8 @@ final class Heartbeats {
         int windowBytes = canLead() && hearsAQuorum() ? pace.windowBytes() : 0;
         // The sync under way shows at once that a disk has become slow, which the average takes many views to learn.
         long syncNanos = Math.max(guard.syncs().usualNanos(), guard.syncs().runningNanos(nowNanos));
+        // A vote waits in this node's queues as it does for its disk, and no other leader would get it sooner.
+        syncNanos += node.load().queuedNanos() / 2;
         for (int member = 0; member < seat.committee().size(); member++) {
             if (member == seat.index()) continue;
             seat.send(

@@ -262,7 +262,10 @@ final class LeaderWatch {
 
     void tick() {
         Link newest = consensus.newest();
-        if (newest != null && !isLeader() && !tree.isFarBehind() && claimBatches(newest)) raise(Doubt.WITHHOLDING);
+        // Every bank's batches wait for a leader that has stopped, and relaying them would only delay its replacement.
+        boolean isHeard = doubts.of(seat.index(), seat.now()) != Doubt.SILENT;
+        if (newest != null && isHeard && !isLeader() && !tree.isFarBehind() && claimBatches(newest))
+            raise(Doubt.WITHHOLDING);
         if (mayUrge && !tree.isFarBehind()) urgeIfLate(seat.now());
         judge();
     }

@@ -128,7 +128,7 @@ class ReseatTest {
         order(10);
         var planner = plannerWith(reseat(nodes(5, 6), NONE, nodes(1, 14)));
         assertEquals(
-                new Reseating(nodes(5, 6), List.of("node-8", "node-11")),
+                new Reseating(nodes(5, 6), List.of("node-11", "node-8")),
                 planner.replace(nodes(5, 6), nodes(8, 14), ledger.state, ledger.now)
                         .orElseThrow()
                         .seats());
