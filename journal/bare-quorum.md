@@ -36,3 +36,6 @@ Three swaps take one epoch, in which the longest wait is 199 ms. While dark, the
 | A member relays for 16 banks a tick at most | With 1,000 banks that all miss the leader, and CPU time: a fifth of the relays and a median of 83 for 105, but a longest wait of 355 for 130 |
 
 A leader that pauses for over 30 ms still costs a view change: three to six in seven seconds, when members stop at random for up to 100 ms.
+
+With more than 64 banks, claims are looked at on every third tick, since they were 15% of the ordering thread on real machines. When 1,000 banks all miss the leader, that raises
+the longest wait from 130 to 161 ms. The CPU that it saves was not measured.

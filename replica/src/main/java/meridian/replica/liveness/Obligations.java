@@ -96,9 +96,11 @@ public final class Obligations {
         claims.keySet().removeIf(bank -> !waiting.get(bank));
         for (int bank = waiting.nextSetBit(0); bank >= 0; bank = waiting.nextSetBit(bank + 1)) {
             ChainHead head = chain.heads().of(bank);
-            Pooled next = shares.isOwedAfter(bank, head.sequence()) ? pool.next(bank, head) : null;
+            Pooled next = pool.next(bank, head);
             Claim claim = claims.get(bank);
-            if (next == null || (mayBeFull && !chain.inFlight().isClearlyAssured(next.batch()))) {
+            if (next == null
+                    || !shares.isOwedAfter(bank, head.sequence())
+                    || (mayBeFull && !chain.inFlight().isClearlyAssured(next.batch()))) {
                 claims.remove(bank);
             } else if (claim == null || !claim.batches().contains(next.batch().hash())) {
                 claims.put(bank, claimOn(pool, bank, head, nowNanos));

@@ -17,6 +17,7 @@ import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.Urge;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Doubt;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Vote;
 import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 /// doubts, and has the view ended.
 final class LeaderWatch {
     private static final System.Logger LOG = System.getLogger(LeaderWatch.class.getName());
+
+    /// A look at a thousand banks' claims on every tick would take 15% of the ordering loop's work.
+    private static final int TICKS_PER_LOOK_AT_MANY = 3;
 
     /// What is judged anew with each leader.
     ///
@@ -59,6 +63,7 @@ final class LeaderWatch {
     private Urges urges;
     private long view;
     private long viewNanos;
+    private long ticks;
     private boolean awaitsSilence;
     private long checkedHeight;
     private long notarizedHeight;
@@ -264,7 +269,9 @@ final class LeaderWatch {
         Link newest = consensus.newest();
         // Every bank's batches wait for a leader that has stopped, and relaying them would only delay its replacement.
         boolean isHeard = doubts.of(seat.index(), seat.now()) != Doubt.SILENT;
-        if (newest != null && isHeard && !isLeader() && !tree.isFarBehind() && claimBatches(newest))
+        boolean isDue = ticks++ % TICKS_PER_LOOK_AT_MANY == 0
+                || tree.root().heads().byBank().size() <= Roster.FEW_BANKS;
+        if (newest != null && isHeard && isDue && !isLeader() && !tree.isFarBehind() && claimBatches(newest))
             raise(Doubt.WITHHOLDING);
         if (mayUrge && !tree.isFarBehind()) urgeIfLate(seat.now());
         judge();
