@@ -77,6 +77,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [bulk-commands](bulk-commands.md): A million rows from the command line.
 - [one-identity](one-identity.md): One identity for a pacs.008 transaction. It supersedes the bugs' entries on moved debtors, marks, spacings and twins.
 - [ask-then-pay](ask-then-pay.md): Messages between banks, and one credit with no second operation.
+- [returns](returns.md): Returns that never exceed their payment, by claims on the ledger.
+- [entry-times-and-interfaces](entry-times-and-interfaces.md): A proven time on every entry, and messages from every interface.
 - [hosting-banks](hosting-banks.md): Hundreds of banks in one gateway process.
 - [feeds-by-bank](feeds-by-bank.md): Feeds for a thousand banks.
 - [routing-by-qualifiers](routing-by-qualifiers.md): Which customer a message means.
@@ -91,7 +93,10 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [callers-at-once](callers-at-once.md): Why a proved key gives its handshake back.
 - [many-banks-on-a-member](many-banks-on-a-member.md): Counting costs, results on several threads, and loops over all banks.
 - [old-gateway](old-gateway.md): The filter of ids grows beyond the heap, and is saved.
-- [id-horizon](id-horizon.md): How a bank could forget old ids safely. It is not built.
+- [id-horizon](id-horizon.md): Only an id that carries its time is ever forgotten, and it is then refused.
+- [national-on-machines](national-on-machines.md): The national deployment on separate machines, bottleneck by bottleneck.
+- [keys-in-a-device](keys-in-a-device.md): What a failing PKCS#11 device may stop, and what a sound one costs.
+- [days-by-the-clock](days-by-the-clock.md): A close and a date that no time zone data can split.
 - [all-banks-queues](all-banks-queues.md): One bound for all banks' queues.
 - [baseline](baseline.md): The build that later ones are measured against.
 - [cpu](cpu.md): Fewer packets, wake-ups and blocks.
@@ -253,6 +258,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [interrupted-backups](bug-interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
 - [interrupted-claim](bug-interrupted-claim.md): A claim that timed out half way left a moved agent with no bank.
 - [joined-bank-does-not-wait](bug-joined-bank-does-not-wait.md): A bank that joins after the upgrade pays a late bank's pacs.008 again.
+- [layout-hangs](bug-layout-hangs.md): Virtual threads that waited for a class took every carrier.
 - [joined-banks-name-not-marked](bug-joined-banks-name-not-marked.md): What a bank that joined had paid under 2.0.0 was paid again.
 - [known-banks-shared](bug-known-banks-shared.md): Two nodes whose identity keys shared a folder wrote one `known-banks`.
 - [largest-feed-section](bug-largest-feed-section.md): A valid block could make a bank's feed unreadable.

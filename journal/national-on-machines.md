@@ -13,3 +13,43 @@ After the first runs, and the changes that they led to:
 
 4. Do fewer frames, one witness for a process and the new turns close the gap between 30 banks and 1,000? Does a member rejoin?
 5. Which of the batch's tick, the block's interval and the accounts' root is worth shortening on the reference deployment?
+
+## The machines
+
+Virtual machines of 8 cores, one for each member and standby, and ten for the gateways of all 1,000 banks, with the load inside
+them. Their speeds differ by up to two times, and other tenants took up to 3.8 cores of one. Each machine's traffic goes through a
+tunnel with one thread, which ran at 0.8 cores on every member, and busy connections had round trips 5 to 15 ms over their minimum.
+From the second set on, a ten-second probe chose the quietest machines for the members.
+
+## Following the bottleneck
+
+Each row is one run at 200,000/s, as the median, the worst bank's p99 and the longest wait in ms. No answer was wrong.
+
+| Build | Run | Waits | What it showed |
+|---|---|---|---|
+| `37a9e809` | 30 banks, site a dark for the last 3 s of 40 | 86, 192, 303 | Ordering and distance are not the problem |
+| `37a9e809` | 1,000 banks, no fault | 138, 18,448, 18,858 | A machine with 118 small banks took 3 to 4 cores for 17,000/s, and one that was short of them fell 18 s behind. The largest bank took 0.7 for 50,000/s |
+| `37a9e809` | The same at 50,000/s, with feeds, own connections and site a dark | 150, 41,058, 41,381 | A quarter of the rate cost gateways nearly as much, and 37,147 transfers were unanswered at the end. Cost followed the banks |
+| `c591e334` | 1,000 banks, site b dark | 134, 307, 426 | Gateways took 2 cores. A good member's execution thread was 67% busy, and slow ones were saturated, so only 17% of answers took three trips |
+| `c591e334` | The same with CUBIC for BBR | 131, 425, 662 | The cut cost 316 ms, and the swap 300 to 350, and up to 662 at two of the gateways' machines |
+
+The last two builds differ from the commit named by a few unrelated changes. By a slip of the script, a newcomer was cut off too in the fourth run.
+
+## A member that could not rejoin
+
+In the second run two healthy members and one newcomer fell behind, stood aside, came back and stood aside again within 0.3 s, up to
+twelve times, until they were replaced. Two causes follow from the code:
+
+- A member counts as strained by an average of its execution's lag, which only blocks that it decides itself could lower. So it came back still strained.
+- A strained member has 150 ms to decide a block, and it had dropped every batch in flight. Fetching headers and then batches takes two round trips of up to 65 ms.
+
+Blocks that it follows now lower the average, and it listens for 0.4 s before it votes. Six attempts to make the simulator loop in the same way failed,
+with slow cores, held threads and cuts. The test there shows only that a returning member no longer fetches. The first version made standbys listen too,
+which delayed a committee's growth by 70 ms.
+
+## Wrong guesses
+
+- **BBR.** Its pacing and its pauses to probe the round trip seemed a likely tail. On the reference deployment the median was 38.7 ms with it and 38.5 with CUBIC, and the p99 of all banks 54 and 57.
+- **Newcomers fetch all that is in flight from the leader.** A change that made a late newcomer listen first was written and dropped, since its test passed without it. Gateways send to a newcomer from the epoch's first block.
+- **The swap's regression with 30 banks.** On separate machines there was none: 40.5, 63, 124 against 41.6, 60, 147 for 3.0.0.
+- **Site a is the one to lose.** Turns now favour central members, so it seldom leads. The runs strike whichever site of three holds the leader.
