@@ -107,7 +107,8 @@ final class EpochService {
         tellReach(standing);
         tree = new BlockTree(node.batches(), standing.asRoot(), node.timing().millis(Span.FAR_BEHIND));
         consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, new Around());
-        pace = new Pace(node.timing());
+        pace = node.pace();
+        pace.inherit(pace.windowBytes()); // The blocks that it was timing are void.
         stride = new LockStride<>(node.timing(), seat.committee().size(), seat.now());
         heartbeats = new Heartbeats(seat, node, consensus, tree, guard, pace);
         watch = new LeaderWatch(

@@ -8,6 +8,7 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Doubt;
 import meridian.replica.flow.Load;
 import meridian.replica.flow.LogShares;
+import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Leaving;
 import meridian.replica.liveness.Patience;
 import meridian.replica.liveness.PeerHealth;
@@ -31,6 +32,7 @@ record NodeState(
         LogShares shares,
         ActPool acts,
         Load load,
+        Pace pace,
         Timeouts timeouts,
         Patience patience,
         Silence silence,
@@ -53,6 +55,7 @@ record NodeState(
                 shares,
                 new ActPool(),
                 load,
+                new Pace(timing),
                 timeouts,
                 new Patience(timing, timeouts, batches, shares),
                 new Silence(timing),

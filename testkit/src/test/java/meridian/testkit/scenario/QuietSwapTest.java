@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,27 @@ class QuietSwapTest {
         consortium.runFor(ofMillis(300));
 
         assertEquals(1, consortium.view());
+    }
+
+    @Test
+    void membersThatAreBehindGetNoMoreBlocksAfterASwapThanBefore() {
+        var consortium = Simulation.withSeed(4)
+                .cores(7)
+                .standbys(1)
+                .tuned(Tuning::withoutTurns)
+                .parameter(Parameter.SILENCE_MILLIS, 500)
+                .start();
+        consortium.startTraffic(400);
+        var _ = consortium.network().delay(sent -> sent.carries(ConsensusMessage.Committed.class), ofMillis(60));
+        consortium.runFor(ofSeconds(1));
+
+        consortium.voters().getLast().kill();
+        long first = consortium.awaitNextCommittee().firstHeight();
+        consortium.await("more blocks", () -> consortium.height() > first + 11);
+
+        long tenBlocksMillis = consortium.chain().commitAt(first + 11).timeMillis()
+                - consortium.chain().commitAt(first + 1).timeMillis();
+        assertTrue(tenBlocksMillis >= 150, tenBlocksMillis + " ms");
     }
 
     @Test
