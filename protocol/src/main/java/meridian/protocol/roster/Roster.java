@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
@@ -49,6 +50,11 @@ public final class Roster implements Writable {
     private final Map<String, Bank> banksByName;
     private final Map<String, Node> nodesByName;
 
+    /// Shared by rosters that differ only in their committees, since every gateway of a process proves each swap.
+    private final AtomicReference<@Nullable Hashed> lastHashed;
+
+    private record Hashed(Committee committee, Hash roster) {}
+
     public Roster(List<Bank> banks, List<Node> nodes, Committee committee, Parameters parameters) {
         requireRoomFor(banks.size());
         require(nodes.size() <= MAX_NODES, "a ledger has at most " + MAX_NODES + " nodes");
@@ -67,6 +73,7 @@ public final class Roster implements Writable {
         allHolds = sum(Parameter.OPEN_HOLDS, Quotas::holds);
         banksByName = new HashMap<>();
         nodesByName = new HashMap<>();
+        lastHashed = new AtomicReference<>();
         banks.forEach(this::index);
         nodes.forEach(this::index);
         requireOneOwnerForEachKey();
@@ -84,6 +91,7 @@ public final class Roster implements Writable {
         parameters = same.parameters;
         banksByName = same.banksByName;
         nodesByName = same.nodesByName;
+        lastHashed = same.lastHashed;
         committee = next;
         requireANodeForEachSeat();
     }
@@ -296,7 +304,12 @@ public final class Roster implements Writable {
     }
 
     public Hash hash() {
-        return Sha256.of("roster/1", this);
+        Hashed last = lastHashed.get();
+        if (last == null || !last.committee.equals(committee)) {
+            last = new Hashed(committee, Sha256.of("roster/1", this));
+            lastHashed.set(last);
+        }
+        return last.roster;
     }
 
     public static Roster read(Reader in) {
