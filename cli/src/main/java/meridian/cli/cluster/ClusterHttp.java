@@ -41,15 +41,29 @@ public final class ClusterHttp implements AutoCloseable {
     private static final Duration BODY_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_ERROR_BYTES = 4096;
 
+    /// A command's first call spends a third of this on loading classes.
+    public static final Duration SILENCE = Duration.ofMillis(300);
+
     private final HttpClient client;
+    private final Duration silence;
     private final AtomicLong floor = new AtomicLong();
 
     public ClusterHttp(Cluster cluster) throws IOException {
+        this(cluster, SILENCE);
+    }
+
+    /// @param silence after this long with no answer from a gateway, the bank's next one is called too
+    public ClusterHttp(Cluster cluster, Duration silence) throws IOException {
+        this.silence = silence;
         var builder = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .connectTimeout(CONNECT_TIMEOUT);
         client = builder.sslContext(trusting(cluster)).build();
+    }
+
+    public Duration silence() {
+        return silence;
     }
 
     /// A GET, unless the caller makes it something else.

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 /// A bank's gateways, of which any takes any call. It stays with the one that serves, and makes the same call at the
 /// next as soon as that one fails or has been silent for a moment. Any thread may call.
 final class Addresses {
-    /// A command's first call spends a third of this on loading classes.
-    private static final Duration SILENCE = Duration.ofMillis(300);
-
     interface Call<T> {
         T at(Entry gateway) throws InterruptedException;
     }
@@ -35,10 +32,12 @@ final class Addresses {
             int position, @Nullable T value, @Nullable RuntimeException failure) {}
 
     private final List<Entry> gateways;
+    private final long silenceNanos;
     private volatile int current;
     private final AtomicLongArray servedNanos;
 
-    Addresses(List<Entry> gateways) {
+    Addresses(List<Entry> gateways, Duration silence) {
+        silenceNanos = silence.toNanos();
         this.gateways = gateways;
         servedNanos = new AtomicLongArray(
                 gateways.stream().mapToLong(_ -> System.nanoTime()).toArray());
@@ -93,16 +92,16 @@ final class Addresses {
     /// Calls that this gateway serves meanwhile show that it is only busy.
     private <T> @Nullable Ending<T> beforeSilence(int position, BlockingQueue<Ending<T>> coming)
             throws InterruptedException {
-        for (long leftNanos = SILENCE.toNanos(); leftNanos > 0; ) {
+        for (long leftNanos = silenceNanos; leftNanos > 0; ) {
             Ending<T> next = coming.poll(leftNanos, TimeUnit.NANOSECONDS);
             if (next != null) return next;
-            leftNanos = servedNanos.get(position) + SILENCE.toNanos() - System.nanoTime();
+            leftNanos = servedNanos.get(position) + silenceNanos - System.nanoTime();
         }
         return null;
     }
 
     private <T> Thread start(Call<T> call, int position, BlockingQueue<Ending<T>> coming) {
-        return Thread.startVirtualThread(() -> {
+        return Thread.ofPlatform().daemon().start(() -> {
             try {
                 coming.add(new Ending<>(position, call.at(gateways.get(position)), null));
             } catch (RuntimeException e) {

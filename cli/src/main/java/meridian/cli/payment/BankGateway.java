@@ -72,7 +72,7 @@ public final class BankGateway {
         List<Entry> gateways = cluster.gatewaysOf(cluster.ownBank(bank));
         if (gateways.isEmpty())
             throw new CommandFailure("unknown bank " + bank + ": " + cluster.dir() + " has no gateway of it");
-        addresses = new Addresses(gateways);
+        addresses = new Addresses(gateways, http.silence());
     }
 
     /// A request's body, which can be made while an earlier request is being answered.

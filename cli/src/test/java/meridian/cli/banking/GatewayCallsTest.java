@@ -75,7 +75,8 @@ class GatewayCallsTest {
                         writers,
                         List.of(gateway("gateway-3", "B01"))));
         cluster.save();
-        http = new ClusterHttp(cluster);
+        // The gateways share one script, so only an answer may send a call to the spare, and no slow machine.
+        http = new ClusterHttp(cluster, Duration.ofHours(1));
     }
 
     @AfterEach

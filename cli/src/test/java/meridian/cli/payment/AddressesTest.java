@@ -9,10 +9,12 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.cli.cluster.ClusterHttp;
 import org.junit.jupiter.api.Test;
 
 class AddressesTest {
-    private final Addresses addresses = new Addresses(List.of(gateway("first"), gateway("second")));
+    private final Addresses addresses =
+            new Addresses(List.of(gateway("first"), gateway("second")), ClusterHttp.SILENCE);
     private final List<String> asked = new CopyOnWriteArrayList<>();
 
     @Test
