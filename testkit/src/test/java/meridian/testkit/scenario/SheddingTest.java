@@ -26,6 +26,10 @@ class SheddingTest {
     private static final int GROUP = 7;
     private static final int COUNT = 140 * GROUP;
 
+    /// A simulated task keeps the share of the cores that it began with. On one core, a second's execution can so take
+    /// three, and a ledger that certifies nothing for a whole call is in an outage, which sheds nothing.
+    private static final int A_CORE_FOR_EACH_THREAD = 16;
+
     private final Consortium consortium = Simulation.withSeed(1)
             .cores(4)
             .banks(2)
@@ -43,14 +47,14 @@ class SheddingTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anArrayLosesWholeGroupsAtItsEnd(boolean atTheSpare) {
-        List<Payment> first = overload(atTheSpare);
+        List<Payment> first = overload(atTheSpare, A_CORE_FOR_EACH_THREAD);
         consortium.within(ofSeconds(6)).await("every answer", first.getLast()::isAnswered);
         int kept = (int)
                 first.stream().takeWhile(each -> !each.status().isTurnedAway()).count();
         assertTrue(kept < COUNT && kept % GROUP == 0, kept + " were kept");
         assertTrue(first.stream().skip(kept).allMatch(each -> each.status().isTurnedAway()));
 
-        limitMembers(Costs.REAL);
+        limitMembers(1, Costs.REAL);
         consortium.runFor(ofSeconds(5));
         assertEquals(before + kept, bank.account(1).certifiedBalance());
         requireAResendToPayTheRest();
@@ -59,20 +63,20 @@ class SheddingTest {
     @ParameterizedTest
     @CsvSource({"false, 500", "false, 2000", "false, 3000", "true, 500", "true, 2000", "true, 3000"})
     void aHandOverAroundThatMomentPaysNothingThatWasTurnedAwayAndNothingTwice(boolean atTheSpare, int afterMillis) {
-        var _ = overload(atTheSpare);
+        var _ = overload(atTheSpare, 1);
         consortium.runFor(ofMillis(afterMillis));
         writer.handOver();
         consortium.runFor(ofSeconds(10));
         assertEquals(1, spare.takeovers());
 
-        limitMembers(Costs.REAL);
+        limitMembers(1, Costs.REAL);
         consortium.runFor(ofSeconds(5));
         requireAResendToPayTheRest();
     }
 
-    private List<Payment> overload(boolean atTheSpare) {
+    private List<Payment> overload(boolean atTheSpare, int cores) {
         consortium.runFor(ofSeconds(2));
-        limitMembers(Costs.REAL.scaled(16_000, 1));
+        limitMembers(cores, Costs.REAL.scaled(16_000, 1));
         return bank.submitAt(atTheSpare ? spare : writer, transfers);
     }
 
@@ -81,8 +85,8 @@ class SheddingTest {
         assertEquals(before + COUNT, bank.account(1).certifiedBalance());
     }
 
-    private void limitMembers(Costs costs) {
-        consortium.members().forEach(member -> member.limitCores(1, costs));
+    private void limitMembers(int cores, Costs costs) {
+        consortium.members().forEach(member -> member.limitCores(cores, costs));
     }
 
     private Operation.Transfer transfer(boolean isLinked) {
