@@ -41,6 +41,7 @@ A gateway whose callers had to wait for a later certificate still asks for that 
 
 **Not built: fewer frames for quiet banks.** A quiet bank could let the locked OUTCOME wait for the COMMIT's frame, which
 saves a third. But that adds 8 to 16 ms just when a site has gone dark, and a member has cores to spare: 4.4 of 8 are in use.
+[Other frames](frames-of-small-banks.md) were cut later.
 
 On real processes, with 400 banks on their own connections at 8,000/s and four members on an overloaded machine, a member's
 new threads took 0.14 of a core and the results thread 0.05.

@@ -181,3 +181,8 @@ They are now spread over all cores from 256 signatures on. That change was not t
 **That cluster did not carry the 200,000/s that were offered:** 94,000/s were certified, in 79 blocks a second, and the benchmark could not check the
 balances afterwards. A watcher on four cores used 2.1 and 10.3 GB: 0.97 on the shared helpers, 0.39 on execution, 0.18 on fetching and 0.14 on
 snapshots. It lagged 0.4 s at most, and proved a cheat in 0.9 s. A run with two watchers was stopped after 190 s, and its figures were lost.
+
+We had blamed the saturated machine, but the benchmark's own process had run out of its 20,000 open files. A second run of that build
+sat at the limit and certified 83,000/s. With small banks keeping fewer files, the same drill used 12,700 and certified 199,000/s. The watcher then
+used 3.1 of its four cores and 10.5 GB, lagged 1.2 s at most, and proved a cheat in 0.2 s. On machines of their own, with the usual skew of
+accounts, two watchers took 1.9 and 2.4 cores. They began the measured minute 1.4 and 2.8 s behind, and ended it 0.3 and 0.5 s behind.
