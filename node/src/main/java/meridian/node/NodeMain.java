@@ -42,7 +42,7 @@ public final class NodeMain {
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
             NodeProcess node = start(settings, genesis, ports.apply(settings, genesis));
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
-            else node.onceLoaded(() -> Practice.startIfWanted(node::votes));
+            else node.onceStandingBy(() -> Practice.startIfWanted(node::votes));
             return settings.http().certificate();
         });
     }

@@ -71,7 +71,7 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
-    private final CompletableFuture<Void> loaded = new CompletableFuture<>();
+    private final CompletableFuture<Void> standsBy = new CompletableFuture<>();
     private BooleanSupplier votes = () -> false;
     private Supplier<CompletableFuture<Void>> leaving = () -> CompletableFuture.completedFuture(null);
 
@@ -120,7 +120,7 @@ public final class NodeProcess implements AutoCloseable {
         replica.follower().listen(new FollowerListener() {
             @Override
             public void restored(Restored state) {
-                loaded.complete(null);
+                if (!state.roster().isSeated(settings.name())) standsBy.complete(null);
             }
         });
         replica.follower().listen(new KnownBanksFile(settings, genesis, replica.follower()::epochs));
@@ -220,9 +220,9 @@ public final class NodeProcess implements AutoCloseable {
         }
     }
 
-    /// Runs a short task once the node has its state.
-    void onceLoaded(Runnable task) {
-        var _ = loaded.thenRun(task);
+    /// Runs a short task once the node has loaded a state in which it has no seat.
+    void onceStandingBy(Runnable task) {
+        var _ = standsBy.thenRun(task);
     }
 
     boolean votes() {

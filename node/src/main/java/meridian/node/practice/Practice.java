@@ -36,9 +36,8 @@ import meridian.server.process.JsonLog;
 
 /// Four members and a standby take payments, lose their leader and replace it.
 ///
-/// A JVM links code when it first runs it, and then throws away what it had compiled without that code. Every member
-/// would do both in its first view change and its first swap, and a standby would begin to vote in the interpreter.
-/// See `journal/quiet-swaps.md`.
+/// A standby would otherwise begin to vote in the interpreter, at the ledger's full rate. Members gain nothing by it:
+/// see `journal/quiet-swaps.md`.
 public final class Practice {
     private static final System.Logger LOG = System.getLogger(Practice.class.getName());
 
@@ -53,8 +52,8 @@ public final class Practice {
 
     private static final int TRANSFERS_BETWEEN_EVENTS = 600;
 
-    /// A node with no seat goes on until the optimising compiler has seen enough of the code that runs once a block.
-    private static final int STANDBY_ROUNDS = 8;
+    /// It goes on until the optimising compiler has seen enough of the code that runs once a block.
+    private static final int ROUNDS = 8;
 
     /// Nothing outside this object believes its keys, so they need be no secret, and every practice goes alike.
     private final SplittableRandom random = new SplittableRandom(1);
@@ -63,7 +62,7 @@ public final class Practice {
     private final SequencedMap<Peer.Node, Replica> replicas = new LinkedHashMap<>();
     private final List<Payer> payers = new ArrayList<>();
 
-    /// Holds one in the background. It takes a few CPU-seconds, so the launcher asks for it only where cores are
+    /// Holds one in the background. It takes a core for about 15 s, so the launcher asks for it only where cores are
     /// plentiful.
     public static void startIfWanted(BooleanSupplier votes) {
         if (!Boolean.getBoolean("meridian.practise")) return;
@@ -72,10 +71,10 @@ public final class Practice {
                 int rounds = 0;
                 do {
                     JsonLog.muted(() -> new Practice().run());
-                } while (++rounds < STANDBY_ROUNDS && !votes.getAsBoolean());
+                } while (++rounds < ROUNDS && !votes.getAsBoolean());
                 LOG.log(INFO, "has practised a view change and a swap");
             } catch (RuntimeException e) {
-                LOG.log(WARNING, "the practice failed, so the first view change and swap may be slower", e);
+                LOG.log(WARNING, "the practice failed, so this node may be slow when it first takes a seat", e);
             }
         });
     }
