@@ -33,8 +33,8 @@ Killed under load, the process with 250 banks served all banks again after 15.8 
 | Before | 155, 91, 74 | 422, 174, 158 | 3.2, 3.5, 0.2 |
 | After | 83, 71, 57 | 264, 358, 252 | 4.2, 0.9, 0.1 |
 
-The median is better in every pair, and **the p99 is worse in two.** The cause is not known. One guess: `Lodging` lets loops fill half of a thread, and
-does not count its sockets, which take as much again.
+The median is better in every pair, and **the p99 is worse in two.** We guessed that `Lodging` lets loops fill too much of a thread. A trace
+showed [the banks' witnesses](quiet-swaps.md#the-trace) instead.
 
 ## Loops
 

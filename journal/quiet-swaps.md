@@ -50,9 +50,6 @@ starts from the genesis or from an old file.
 turn. The machine was saturated, with medians over 300 ms, and its host withheld up to 16 cores. So the waits say nothing. The three swaps took one epoch in every
 run with the changes. Without them they took three, over 2.4 and 3.2 s, and none came in the most starved run. No answer was wrong.
 
-We did not warm standbys by running the ordering code on them. With ten members staying and nine needed, a cold newcomer only delays the
-return to three trips. Whether that holds at 200,000/s needs separate machines.
-
 ## On real JVMs the swap got worse
 
 With all of these changes, and those to ordering and to gateways' threads, the median fell and the tail rose. These are runs in turn of
@@ -68,4 +65,44 @@ withheld 0.9 to 2.8. No answer was wrong or missing.
 | The longest wait | 210, 174, 193 | 384, 261, 419 |
 | A member's cores | 1.96, 2.05, 1.99 | 1.96, 1.98, 2.00 |
 
-The two worst runs had a second view change, for withholding, which 3.0.0 never had. Which change is to blame is not known.
+The two worst runs had a second view change, for withholding, which 3.0.0 never had.
+
+### The trace
+
+We had guessed at the way in which gateways' loops are placed on threads. Marks on each step of each batch and block, with samples of
+every task that took over 3 ms, showed two peaks instead.
+
+| When | Wait from signing, p90 | Cause |
+|---|---|---|
+| At the epoch's end | 113 to 146 ms | Three trips, a first block that takes 16 to 24 ms to execute, and code that had never run |
+| 200 to 400 ms later | 120 to 177 ms | Each bank's witness went through its whole window for each signer of the handover, and eight banks now share a thread |
+
+An end is now compared only with the heights above it, and a process has one witness, on a thread of its own. With both, the longest wait was 134 and
+132 ms, against 208 to 304 in five runs before. Those runs had free syncs and were not in turn, and the two changes were not timed apart.
+On that crowded machine the gateways still have a p90 of 80 to 100 ms for 300 ms after a swap. Separate machines had shown only 58.
+
+### A practice at the start
+
+| For each member | Before | With a practice |
+|---|---|---|
+| Classes that the JVM generates in the first view change | 30 | Under 1 |
+| The same in the first swap | 70 | 1 |
+| Hot methods that it throws away for a newly loaded class | About 10 | 0 |
+
+| Option | Verdict |
+|---|---|
+| More compiler flags | None keeps a branch whose lambda is not linked yet |
+| A swap in the start-up cache's training | Added. It spares generating a lambda, but not linking it, and compiles nothing |
+| A standby votes with a key that counts for nothing | Every gateway would have to send it every batch, for good |
+| **A throwaway ledger in memory, once the state is loaded** | Chosen, for standbys. Eight rounds take 10 to 16 s, in the background |
+
+**Members practised too at first, and their waits gained nothing.** A newcomer's queue of proposals was gone after 100 ms, where it had lasted a second.
+But the two runs with it had longest waits of 438 and 215 ms, the first with two cores withheld, and the two without 134 and 132. Members took 2.3
+cores against 1.85 from their 30th to their 45th second, probably for compiling the rare branches too, and 1.9 in two later and longer spans. So
+only standbys practise now, which was not timed by itself.
+At 200,000/s from 1,000 banks a newcomer still stands aside for 1 to 6 s, and once for longer.
+
+### A new epoch forgot the pace
+
+In a trace of the national deployment, blocks came every 13 ms before a swap and every 4 ms after it, just when members had a backlog
+of 4,000 batches. Proposals then queued for up to half a second. A leader now keeps its estimate of the delay. Only the simulator has shown the cure.
