@@ -57,6 +57,7 @@ public final class Exchange {
     private final Loop loop;
     private final Post post;
     private final Offers offers;
+    private final Patience patience;
     private final Tray tray;
     private final Desk desk;
     private final Verdicts verdicts;
@@ -81,6 +82,7 @@ public final class Exchange {
         this.loop = loop;
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);
+        patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
         desk = new Desk(gateway, loop, store, translator, tray, post);
         vouchers = new Vouchers(gateway, loop, keys, offers);
@@ -99,6 +101,7 @@ public final class Exchange {
         loop.every(TICK, () -> {
             offers.tick();
             tray.tick();
+            patience.tick();
         });
     }
 
@@ -116,12 +119,10 @@ public final class Exchange {
                 instructions.stream().mapToLong(Instruction::deadlineMs).max().orElse(0);
         Duration longest =
                 Collections.max(List.of(timeout, LAST_WORD.plusMillis(Math.max(0, lastMs - loop.wallMillis()))));
-        var patience = new CompletableFuture<Boolean>();
-        loop.after(timeout, () -> patience.complete(true));
+        CompletableFuture<Void> over = patience.of(timeout);
         var asked = new Asked(payments, cuttings);
-        return settler.askAndSettle(instructions, asked, await, longest, patience)
-                // The timer must not keep the request alive.
-                .whenComplete((_, _) -> patience.cancel(false))
+        return settler.askAndSettle(instructions, asked, await, longest, over)
+                .whenComplete((_, _) -> patience.forget(over))
                 .thenCompose(settlements -> asked.tellOf(settlements, settler))
                 .thenApply(settlements -> new Settled(
                         settlements,

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -28,7 +29,10 @@ public final class ExchangeHost implements AutoCloseable {
     /// Shared by all the banks of a process, and each made when one first needs it.
     private static final Map<Integer, Loop> THREADS = new ConcurrentHashMap<>();
 
-    private static final int MAX_THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    private static final int MAX_THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 8);
+
+    /// Banks take the threads in turn, since those of one process may all have numbers that are alike.
+    private static final AtomicInteger BEGUN = new AtomicInteger();
 
     private final Gateway gateway;
     private final Path folder;
@@ -80,8 +84,8 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// One exchange's share of a thread.
     private final class Life implements Loop {
-        final Loop thread =
-                THREADS.computeIfAbsent(gateway.bank() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
+        final Loop thread = THREADS.computeIfAbsent(
+                BEGUN.getAndIncrement() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
         final RocksFates store = new RocksFates(folder);
         final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, spool, keys, translator);
         volatile boolean hasEnded;

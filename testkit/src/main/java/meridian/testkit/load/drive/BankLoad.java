@@ -27,7 +27,7 @@ final class BankLoad {
     private volatile boolean hasResent;
 
     // Guarded by this.
-    private final Resends resends = new Resends();
+    private final Resends resends;
     private List<Answers> answers = new ArrayList<>();
     private final List<Reading> readings = new ArrayList<>();
     private long answered;
@@ -41,6 +41,7 @@ final class BankLoad {
         this.traffic = traffic;
         this.door = door;
         this.pace = pace;
+        resends = new Resends(pace.maxPerRequest());
         this.startNanos = startNanos;
     }
 

@@ -13,6 +13,7 @@ final class Resends {
 
     private static final long AFTER_PENDING_NANOS = 100_000_000;
     private static final int LEAST_WINDOW = 2000;
+    private static final int LEAST_CALLS = 64;
 
     /// Within what a gateway queues.
     private static final int LARGEST_WINDOW = 100_000;
@@ -23,10 +24,16 @@ final class Resends {
     record Run(int firstSequence, int count, boolean followsOpenAttempt) {}
 
     private final PriorityQueue<Answers> open = new PriorityQueue<>(Comparator.comparingInt(Answers::firstSequence));
+    private final int leastAfterRefusal;
     private int underWay;
     private int window = LEAST_WINDOW;
     private boolean isRecovering;
     private long pausedUntilNanos;
+
+    /// @param maxPerCall small calls are refused one by one, so fewer are kept under way
+    Resends(int maxPerCall) {
+        leastAfterRefusal = Math.min(LEAST_WINDOW, LEAST_CALLS * Math.min(maxPerCall, LEAST_WINDOW));
+    }
 
     void sent(int count) {
         underWay += count;
@@ -43,7 +50,7 @@ final class Resends {
     void add(Answers run) {
         underWay -= run.count();
         open.add(run);
-        window = Math.max(LEAST_WINDOW, window - run.count());
+        window = Math.max(run.code() == Answers.REFUSED ? leastAfterRefusal : LEAST_WINDOW, window - run.count());
         isRecovering = true;
         long pauseNanos = run.code() == Answers.REFUSED ? AFTER_REFUSAL_NANOS : AFTER_PENDING_NANOS;
         if (run.answeredNanos() >= pausedUntilNanos) pausedUntilNanos = run.answeredNanos() + pauseNanos;
