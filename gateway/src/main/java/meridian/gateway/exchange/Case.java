@@ -28,7 +28,7 @@ final class Case {
     private static final int MAX_LINES = 4;
 
     final Ticket ticket;
-    final Message message;
+    final String messageId;
     final Seal seal;
     final long amount;
     final long number;
@@ -40,7 +40,17 @@ final class Case {
     /// To the payer's gateways that have made it.
     final SequencedSet<Line> lines = new LinkedHashSet<>();
 
+    private final String version;
+    private final References references;
+    private final Hash content;
+    private final boolean isNamed;
+    private final boolean hasUetr;
+
     Bytes xml;
+
+    /// Until it can no longer be accepted. Thousands of cases are kept beyond that.
+    @Nullable
+    Message message;
 
     @Nullable
     AccountId account;
@@ -71,6 +81,12 @@ final class Case {
         weight = xml.size() + Room.OVERHEAD_BYTES;
         var transaction = message.transactions().getFirst();
         Identity identity = transaction.identity();
+        messageId = message.id();
+        version = message.version();
+        references = transaction.references();
+        content = transaction.content();
+        isNamed = identity.isNamed();
+        hasUetr = identity.hasUetr();
         amount = Translator.amountOf(transaction, genesis);
         seal = Seal.of(offer.keyId(), offer.salt().array(), transaction.content());
         ticket = new Ticket(
@@ -108,20 +124,14 @@ final class Case {
     /// may share a
     /// member id and a `TxId`, so there the amount must agree, and with neither name nothing can be told.
     boolean wasPaidBy(Fate other) {
-        Identity identity = message.transactions().getFirst().identity();
-        return other.isCredit()
-                && identity.isNamed()
-                && (other.amount() == amount || (identity.hasUetr() && other.isSealed()));
+        return other.isCredit() && isNamed && (other.amount() == amount || (hasUetr && other.isSealed()));
     }
 
     boolean isMadeBy(int payer, Note.Offer offer) {
         return ticket.payer() == payer
                 && ticket.deadlineMs() == offer.deadlineMs()
                 && xml.equals(offer.xml())
-                && seal.equals(Seal.of(
-                        offer.keyId(),
-                        offer.salt().array(),
-                        message.transactions().getFirst().content()));
+                && seal.equals(Seal.of(offer.keyId(), offer.salt().array(), content));
     }
 
     boolean isAccepted() {
@@ -134,7 +144,7 @@ final class Case {
 
     /// The gateway accepts a pacs.009 itself, and the bank's system hears of it only once it is paid.
     boolean needsNoVerdict() {
-        return message.version().startsWith(Kind.BANK_TRANSFER.type());
+        return version.startsWith(Kind.BANK_TRANSFER.type());
     }
 
     /// Goes on where a copy that is overdue left off.
@@ -151,14 +161,14 @@ final class Case {
     }
 
     References references() {
-        return message.transactions().getFirst().references();
+        return references;
     }
 
     Pacs002.Entry status() {
         return new Pacs002.Entry(
                 ticket.id(),
-                message.id(),
-                message.version(),
+                messageId,
+                version,
                 references(),
                 verdict(),
                 List.of(),

@@ -73,7 +73,7 @@ final class CaseNames {
         if (hasUetr && each.wasHandedOut) return true;
         // The system may have had it from another gateway, but a TxId alone could as well be a stranger's.
         if (!each.wasHandedOut && !hasUetr && verdict.messageId().isEmpty()) return false;
-        return agrees(verdict.messageId(), each.message.id())
+        return agrees(verdict.messageId(), each.messageId)
                 && agrees(given.transaction(), own.transaction())
                 && agrees(given.instruction(), own.instruction())
                 && agrees(given.endToEnd(), own.endToEnd());
@@ -96,7 +96,7 @@ final class CaseNames {
                         own.transaction(),
                         own.instruction(),
                         own.endToEnd(),
-                        each.message.id())
+                        each.messageId)
                 .filter(name -> !name.isEmpty())
                 .toList();
     }

@@ -221,7 +221,7 @@ final class Desk implements Credits.Listener {
 
     private @Nullable Payment translated(Case offer) {
         try {
-            return gateway.agents().cutOver() == null
+            return offer.message == null || gateway.agents().cutOver() == null
                     ? null
                     : translator.get().translate(List.of(offer.message)).getFirst();
         } catch (UnavailableException | Invalid _) {
@@ -302,6 +302,7 @@ final class Desk implements Credits.Listener {
     private void putAway(Case offer) {
         if (byDeadline.remove(offer)) room.charge(offer.ticket.payer(), -offer.weight);
         offer.xml = new Bytes(new byte[0]);
+        offer.message = null;
         offer.lines.clear();
         held.remove(offer);
         tray.withdraw(offer.ticket.ref());

@@ -3,11 +3,24 @@ package meridian.gateway.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EnvelopeTest {
+    @Test
+    void aVerdictIsToldByTheStartOfItsFirstMessage() {
+        for (String verdict : List.of("<FIToFIPmtStsRpt>", "<e><AppHdr/><d:Document xmlns:d='x'><d:FIToFIPmtStsRpt>"))
+            assertTrue(Pacs008.beginsAsVerdict(verdict.getBytes(UTF_8)), verdict);
+        for (String other : List.of(
+                "", "<Document/>", "<!-- <FIToFIPmtStsRpt> --><PmtRtr>", "<FIToFICstmrCdtTrf><FIToFIPmtStsRpt>"))
+            assertFalse(Pacs008.beginsAsVerdict(other.getBytes(UTF_8)), other);
+    }
+
     /// `$` stands for a pacs.008, and one more stands beside each example.
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

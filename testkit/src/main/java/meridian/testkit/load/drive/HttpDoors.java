@@ -53,7 +53,7 @@ public final class HttpDoors implements Doors {
 
     @Override
     public List<String> wrongAtPayees(Traffic traffic, AnswerLog answers, long startHeight) {
-        long[] debits = Payee.debitsIn(answers, traffic);
+        Payee.Debits debits = Payee.debitsIn(answers, traffic);
         return payees.stream()
                 .gather(Gatherers.mapConcurrent(AUDITS_AT_ONCE, payee -> payee.audit(traffic, debits, startHeight)))
                 .flatMap(List::stream)

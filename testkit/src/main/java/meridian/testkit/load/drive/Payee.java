@@ -1,6 +1,8 @@
 package meridian.testkit.load.drive;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,8 +102,10 @@ final class Payee {
         if (earlier != null && !earlier.equals(outcome)) wrong.add("the payee heard two outcomes of " + id);
     }
 
-    /// By bank, a digest of where it was told as payer that its payments were applied.
-    static long[] debitsIn(AnswerLog answers, Traffic traffic) {
+    /// By bank, a digest of where it was told as payer that its payments were applied, and which had any answer.
+    record Debits(List<Long> digests, List<BitSet> answered) {}
+
+    static Debits debitsIn(AnswerLog answers, Traffic traffic) {
         var digests = new long[traffic.banks()];
         int applied = Reply.codeOf(Status.APPLIED, "");
         answers.forEach(run -> {
@@ -109,7 +113,7 @@ final class Payee {
             for (int i = 0; i < run.count(); i++)
                 digests[run.bank()] += digestOf(run.firstSequence() + i, run.height(), run.firstIndex() + i);
         });
-        return digests;
+        return new Debits(Arrays.stream(digests).boxed().toList(), List.of(answers.answered(traffic.banks())));
     }
 
     private static long digestOf(int sequence, long height, int index) {
@@ -120,7 +124,7 @@ final class Payee {
     /// What was wrong, once every payer has its answers.
     ///
     /// @param startHeight the run's transfers lie above it
-    List<String> audit(Traffic traffic, long[] debits, long startHeight) {
+    List<String> audit(Traffic traffic, Debits debits, long startHeight) {
         long endNanos = System.nanoTime() + PATIENCE.toNanos();
         for (int turn = 0; !open.isEmpty() && endNanos - System.nanoTime() > 0; turn++) {
             for (Offer offer : open.values()) {
@@ -143,7 +147,8 @@ final class Payee {
                 UUID id = entry.id();
                 int payer = entry.payee() ? entry.counterparty().bank() : bank;
                 int sequence = traffic.sequenceOf(payer, id.getMostSignificantBits(), id.getLeastSignificantBits());
-                if (!entry.payee() && sequence >= 0) debited += digestOf(sequence, entry.height(), entry.index());
+                if (!entry.payee() && sequence >= 0 && debits.answered.get(bank).get(sequence))
+                    debited += digestOf(sequence, entry.height(), entry.index());
                 if (entry.payee() && ended.containsKey(id)) credited.add(id);
                 if (!entry.payee() || sequence < 0) continue;
                 int terms = termsOf(spellings.format(entry.account()), spellings.format(entry.amount()));
@@ -154,7 +159,7 @@ final class Payee {
             last = Math.min(last, page.asOf());
             from = page.throughHeight() + 1;
         }
-        if (debited != debits[bank])
+        if (debited != debits.digests.get(bank))
             wrong.add("the feed of " + spellings.banks().get(bank) + " has other debits than it was told of");
         ended.forEach((id, outcome) -> {
             boolean isOfThisRun = outcome.height > startHeight || !unasked.contains(id);
