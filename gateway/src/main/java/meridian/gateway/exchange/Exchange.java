@@ -119,10 +119,10 @@ public final class Exchange {
                 instructions.stream().mapToLong(Instruction::deadlineMs).max().orElse(0);
         Duration longest =
                 Collections.max(List.of(timeout, LAST_WORD.plusMillis(Math.max(0, lastMs - loop.wallMillis()))));
-        CompletableFuture<Void> over = patience.of(timeout);
+        Patience.Timeout callers = patience.of(timeout);
         var asked = new Asked(payments, cuttings);
-        return settler.askAndSettle(instructions, asked, await, longest, over)
-                .whenComplete((_, _) -> patience.forget(over))
+        return settler.askAndSettle(instructions, asked, await, longest, callers.over())
+                .whenComplete((_, _) -> patience.forget(callers))
                 .thenCompose(settlements -> asked.tellOf(settlements, settler))
                 .thenApply(settlements -> new Settled(
                         settlements,

@@ -1,45 +1,44 @@
 package meridian.gateway.exchange;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /// The timeouts of the calls that are open. A timer for each would wake the loop twice, and outlive its call by
 /// seconds. Any thread may call it.
 final class Patience {
+    /// @param over completes in the first tick after its end, unless it is forgotten by then
+    record Timeout(long endNanos, CompletableFuture<Void> over) {}
+
     private final LongSupplier clock;
-    private final Map<CompletableFuture<Void>, Long> endNanos = new LinkedHashMap<>();
+    private final Set<Timeout> open = new LinkedHashSet<>();
 
     Patience(LongSupplier clock) {
         this.clock = clock;
     }
 
-    /// Completes in the first tick after this time, unless it is forgotten by then.
-    synchronized CompletableFuture<Void> of(Duration timeout) {
-        var over = new CompletableFuture<Void>();
-        endNanos.put(over, clock.getAsLong() + timeout.toNanos());
-        return over;
+    synchronized Timeout of(Duration time) {
+        var timeout = new Timeout(clock.getAsLong() + time.toNanos(), new CompletableFuture<>());
+        open.add(timeout);
+        return timeout;
     }
 
-    synchronized void forget(CompletableFuture<Void> call) {
-        endNanos.remove(call);
+    synchronized void forget(Timeout timeout) {
+        open.remove(timeout);
     }
 
     void tick() {
-        for (CompletableFuture<Void> call : overdue()) {
-            forget(call);
-            call.complete(null);
+        for (Timeout timeout : overdue()) {
+            forget(timeout);
+            timeout.over.complete(null);
         }
     }
 
-    private synchronized List<CompletableFuture<Void>> overdue() {
+    private synchronized List<Timeout> overdue() {
         long now = clock.getAsLong();
-        return endNanos.entrySet().stream()
-                .filter(each -> each.getValue() - now <= 0)
-                .map(Map.Entry::getKey)
-                .toList();
+        return open.stream().filter(each -> each.endNanos - now <= 0).toList();
     }
 }

@@ -52,6 +52,8 @@ class DoorTest {
             if (head.pathParameter("what").equals("heavy")) head.weigh(1024);
             return switch (head.pathParameter("what")) {
                 case "pay" -> Handler.immediate(this::pay);
+                case "sort" ->
+                    Handler.immediate(request -> Response.text(200, "text/plain", "" + request.isOverloaded()));
                 case "busy" -> Handler.immediate(this::spin);
                 default ->
                     _ -> {
@@ -93,6 +95,14 @@ class DoorTest {
         assertEquals(0, paid.get());
 
         assertEquals(200, status("POST /WRITE/pay", "good"));
+        assertEquals(
+                "true",
+                connect()
+                        .call(request("POST /WRITE_OR_REPLY/sort", "greedy", 1))
+                        .body());
+        assertEquals(
+                "false",
+                connect().call(request("POST /WRITE_OR_REPLY/sort", "good", 1)).body());
         assertEquals(200, status("POST /READ/pay", "greedy"));
         assertEquals(200, status("POST /WRITE_IN_OUTAGE/pay", "greedy"));
         assertEquals(200, status("GET /health", "nobody"));
@@ -103,7 +113,7 @@ class DoorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"WRITE_IN_TURN", "WRITE_IN_OUTAGE"})
+    @ValueSource(strings = {"WRITE_IN_TURN", "WRITE_OR_REPLY", "WRITE_IN_OUTAGE"})
     void writesThatWaitForAnotherReasonKeepNoneOut(String work) throws Exception {
         backlogOf(request("POST /" + work + "/wait", "greedy", LARGE));
 
