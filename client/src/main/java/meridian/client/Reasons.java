@@ -41,6 +41,9 @@ public final class Reasons {
     /// Expired: the id is stamped before the bank's horizon.
     public static final String ID_EXPIRED = "id_expired";
 
+    /// Expired: another id of the same linked group is.
+    public static final String LINKED_ID_EXPIRED = "linked_id_expired";
+
     /// Invalid: a linked group has one new id twice.
     public static final String LINKED_INVALID = "linked_invalid";
 

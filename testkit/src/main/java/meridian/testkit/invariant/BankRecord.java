@@ -115,16 +115,9 @@ final class BankRecord {
                 attempt.ruledOut = true;
                 if (answer.reason().equals(Reasons.ID_REUSED)) requirePlaceNamed(attempt.operation.id(), answer);
             }
-            case EXPIRED -> {
-                attempt.ruledOut = true;
-                requireStamped(attempt.operation.id());
-            }
+            case EXPIRED -> attempt.ruledOut = true;
             case PENDING -> {}
         }
-    }
-
-    static void requireStamped(UUID expired) {
-        UNKNOWN_ONLY_IF_SO.require(expired.version() == 7, () -> expired + " has no time, and was called expired");
     }
 
     /// Checks a certified answer, and returns the operation that it is about.

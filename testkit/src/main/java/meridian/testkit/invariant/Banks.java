@@ -4,10 +4,13 @@ import static meridian.testkit.invariant.Promise.CERTIFIED_IS_TRUE;
 import static meridian.testkit.invariant.Promise.ONLY_FINAL_IS_SEEN;
 import static meridian.testkit.invariant.Promise.READS_NEVER_GO_BACK;
 import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
+import static meridian.testkit.invariant.Promise.UNKNOWN_ONLY_IF_SO;
 
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +21,8 @@ import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.Feed;
 import meridian.client.Lookup;
+import meridian.client.Reasons;
+import meridian.client.StampedIds;
 import meridian.client.Status;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -34,6 +39,7 @@ public final class Banks {
     private final Map<Integer, BankRecord> records = new HashMap<>();
 
     private final Map<Integer, Long> highestOfBank = new HashMap<>();
+    private final Map<Integer, Long> shortestHorizonMs = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 
     private record BanksId(int bank, UUID id) {}
@@ -68,6 +74,11 @@ public final class Banks {
 
     /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
     public Consumer<Answer> submitted(int bank, String gateway, Operation operation, Await await) {
+        return submitted(bank, gateway, operation, List.of(), await);
+    }
+
+    /// The same for one of several operations, which have these ids.
+    public Consumer<Answer> submitted(int bank, String gateway, Operation operation, List<UUID> call, Await await) {
         var attempt = recordOf(bank).attempted(gateway, operation);
         return answer -> {
             if (!isPromised(bank)) return;
@@ -78,6 +89,9 @@ public final class Banks {
                 CERTIFIED_IS_TRUE.require(await == Await.FIRST, () -> "a caller who waits for COMMITs got " + answer);
                 checker.answeredEarly(answer.height(), checker.early().anyGradeAt(answer.height()));
             }
+            if (answer.status() == Status.EXPIRED)
+                requireBehindHorizon(
+                        bank, answer.reason().equals(Reasons.LINKED_ID_EXPIRED) ? call : List.of(operation.id()));
             recordOf(bank).answered(attempt, answer, certifiedHeightFor(answer));
             if (await == Await.FIRST && answer.status().isCertified() && !answer.replayed())
                 checker.early().answered(answer.basis());
@@ -110,6 +124,23 @@ public final class Banks {
     /// A gateway has started, or its index is damaged, so it need not know the outcomes that it gave before.
     public void forgot(int bank, String gateway) {
         recordOf(bank).forgot(gateway);
+    }
+
+    /// One of the bank's gateways runs with this horizon for ids, which is zero for none.
+    public void hasHorizon(int bank, Duration horizon) {
+        if (horizon.isPositive()) shortestHorizonMs.merge(bank, horizon.toMillis(), Math::min);
+    }
+
+    private void requireBehindHorizon(int bank, List<UUID> anyOf) {
+        Long horizonMs = shortestHorizonMs.get(bank);
+        long ledgerMs = checker.chain().commitAt(checker.chain().height()).timeMillis();
+        UNKNOWN_ONLY_IF_SO.require(
+                horizonMs != null
+                        && anyOf.stream()
+                                .mapToLong(id ->
+                                        StampedIds.stampOf(id.getMostSignificantBits(), id.getLeastSignificantBits()))
+                                .anyMatch(stampMs -> stampMs < ledgerMs - horizonMs),
+                () -> anyOf + " was called expired, and by the ledger's time is behind no horizon of its bank");
     }
 
     /// A caller who follows the manual drops this id, and may pay under another.
@@ -173,7 +204,7 @@ public final class Banks {
             heldAt(lookup.asOf(), isOutcome ? checker.early().height() : 0);
             Placement placement = placementOf(bank, id);
             if (answer != null && answer.status() == Status.EXPIRED) {
-                BankRecord.requireStamped(id);
+                requireBehindHorizon(bank, List.of(id));
             } else if (answer == null || !isOutcome) {
                 CERTIFIED_IS_TRUE.require(
                         placement == null || placement.height() > lookup.asOf(),

@@ -213,8 +213,9 @@ public final class SimGateway extends Host {
 
     void submit(List<Payment> payments, Await await) {
         List<Operation> operations = payments.stream().map(Payment::operation).toList();
+        List<UUID> ids = operations.stream().map(Operation::id).toList();
         List<Consumer<Answer>> checks =
-                operations.stream().map(each -> arrived(each, await)).toList();
+                operations.stream().map(each -> arrived(each, ids, await)).toList();
         payments.forEach(Payment::called);
         call(gateway -> gateway.submit(operations, await, CALL_TIMEOUT), answers -> {
             for (int i = 0; i < payments.size(); i++) {
@@ -231,7 +232,7 @@ public final class SimGateway extends Host {
 
     public CompletableFuture<Answer> submit(Operation operation, @Nullable Turn turn, Await await, Duration timeout) {
         var answered = new CompletableFuture<Answer>();
-        Consumer<Answer> check = arrived(operation, await);
+        Consumer<Answer> check = arrived(operation, List.of(), await);
         call(gateway -> gateway.submit(Operations.pack(bank, List.of(operation)), turn, await, timeout), answers -> {
             Answer answer = answers == null ? NO_ANSWER : answers.get(0);
             check.accept(answer);
@@ -290,6 +291,7 @@ public final class SimGateway extends Host {
                 new WitnessPool(life.loop("evidence"), scheme),
                 machine.dice().fork());
         world.checker().banks().forgot(bank, name());
+        world.checker().banks().hasHorizon(bank, environment.settings().idHorizon());
         keyInUse = keyOnDisk;
         core = new Gateway(environment, founding.keyring.signerOf(keyInUse), listenerFor(life));
         core.start();
@@ -312,8 +314,8 @@ public final class SimGateway extends Host {
         return core().status().toString();
     }
 
-    private Consumer<Answer> arrived(Operation operation, Await await) {
-        return world.checker().banks().submitted(bank, name(), operation, await);
+    private Consumer<Answer> arrived(Operation operation, List<UUID> call, Await await) {
+        return world.checker().banks().submitted(bank, name(), operation, call, await);
     }
 
     private GatewayListener listenerFor(SimProcess life) {

@@ -13,22 +13,28 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
+import meridian.client.Reasons;
 import meridian.client.StampedIds;
 import meridian.client.Status;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Finding;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Role;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.BankSystems;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.OfferTraffic;
+import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.machine.Machine;
+import meridian.testkit.simulation.network.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +99,49 @@ class IdHorizonTest {
 
         assertEquals(
                 Status.APPLIED, send(writer, transfer(idAged(Duration.ZERO))).status());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatIsAheadAtTheStart(boolean isWiped) {
+        consortium.runFor(ofSeconds(1));
+        if (isWiped) writer.wipe();
+        else writer.kill();
+        writer.setClockError(Duration.ofDays(1));
+        var _ = consortium.network().delay(IdHorizonTest::provesTheRoster, ofSeconds(1));
+        writer.start();
+
+        assertEquals(
+                Status.APPLIED, send(writer, transfer(idAged(Duration.ZERO))).status());
+    }
+
+    private static boolean provesTheRoster(Envelope envelope) {
+        return envelope.message() instanceof ClientMessage.Reply reply
+                && !(reply.finding() instanceof Finding.Head || reply.finding() instanceof Finding.Chain);
+    }
+
+    /// A conflict would tell the caller to give the fresh one alone a new id, and so to pay half of the group.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLinkedGroupWithOneIdBehindTheHorizonExpiresWhole(boolean atTheSpare) {
+        SimGateway at = atTheSpare ? bank.addSpare() : writer;
+        consortium.runFor(ofSeconds(2));
+        var old = new Operation.Transfer(
+                idAged(BEYOND),
+                bank.account(0).id(),
+                bank.account(1).id(),
+                1,
+                Operation.NO_DEADLINE,
+                Reference.NONE,
+                true);
+        List<Payment> group = bank.submitAt(at, List.of(old, transfer(idAged(Duration.ZERO))));
+        consortium.await("both answers", () -> group.stream().allMatch(Payment::isAnswered));
+
+        assertEquals(
+                List.of(
+                        Answer.uncertified(Status.EXPIRED, Reasons.ID_EXPIRED),
+                        Answer.uncertified(Status.EXPIRED, Reasons.LINKED_ID_EXPIRED)),
+                group.stream().map(Payment::answer).toList());
     }
 
     @Test

@@ -65,7 +65,7 @@ public final class Switchover {
     }
 
     private void reviewHorizon() {
-        if (agents.hasNewForms()) tenure.horizon().review(agents.view().timeMillis());
+        if (agents.hasNewForms()) tenure.horizon().review();
     }
 
     private void reopenIfClosedAt(long height) {

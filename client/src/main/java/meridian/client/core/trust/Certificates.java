@@ -45,6 +45,7 @@ public final class Certificates {
     private final TreeMap<Long, Certificate<Commit>> recent = new TreeMap<>();
     private EpochChain epochs;
     private long height;
+    private long timeMillis;
     private long heightSeenNanos;
     private long restartHeight;
     private @Nullable Roster trusted;
@@ -72,6 +73,11 @@ public final class Certificates {
     /// The highest certified height seen on the present chain, which is the floor for reads.
     public long height() {
         return height;
+    }
+
+    /// The ledger's time when [#height] last grew, or 0.
+    public long timeMillis() {
+        return timeMillis;
     }
 
     /// How long ago [#height] last grew.
@@ -133,6 +139,7 @@ public final class Certificates {
         if (recent.size() > REMEMBERED) recent.pollFirstEntry();
         if (commit.height() > height) {
             height = commit.height();
+            timeMillis = commit.timeMillis();
             heightSeenNanos = loop.nanoTime();
         }
         if (commit.endsEpoch() && commit.epoch() == epochs.epoch()) extend(Handover.of(certificate));

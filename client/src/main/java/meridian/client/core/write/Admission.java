@@ -131,11 +131,14 @@ public final class Admission {
         var ids = new HashSet<UUID>();
         var unknown = new ArrayList<Integer>();
         boolean isDecided = false;
+        boolean hasExpired = false;
         Parcel undecided = null;
         for (; ; cursor.next(), position++) {
             awaited = null;
-            boolean isNew = !submission.isAnswered(position) && !replay() && !expire();
+            boolean isKnown = submission.isAnswered(position) || replay();
+            boolean isNew = !isKnown && !expire();
             if (isNew) unknown.add(position);
+            else if (!isKnown) hasExpired = true;
             else if (awaited == null) isDecided = true;
             else if (undecided == null) undecided = awaited;
             allNew &= ids.add(cursor.id()) && isNew;
@@ -150,6 +153,8 @@ public final class Admission {
             admitNew(count, bytes);
         } else if (denial != null || submission.hasOpenAnswer()) {
             unknown.forEach(this::leavePending);
+        } else if (!isDecided && undecided == null && hasExpired) {
+            unknown.forEach(member -> submission.answer(member, Status.EXPIRED, Reasons.LINKED_ID_EXPIRED));
         } else if (!isDecided && undecided == null) {
             unknown.forEach(member -> submission.answer(member, Status.INVALID, Reasons.LINKED_INVALID));
         } else if (isDecided || undecided == null) {

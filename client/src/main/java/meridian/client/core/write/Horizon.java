@@ -2,6 +2,7 @@ package meridian.client.core.write;
 
 import meridian.client.StampedIds;
 import meridian.client.core.port.Environment;
+import meridian.client.core.trust.Certificates;
 
 /// Chooses when the index's floor rises, and says which ids may lie behind it. A wrong clock or setting can have new
 /// ids refused, but never an old one paid. `model/horizon.py` checks the rules.
@@ -10,23 +11,20 @@ public final class Horizon {
     private static final int RISES_PER_HORIZON = 64;
 
     private final Environment environment;
+    private final Certificates certificates;
 
-    /// Keeps the answer the same at a gateway that has forgotten nothing yet.
-    private long refusedBeforeMs;
+    /// Zero until it is in force.
+    private long horizonMs;
 
-    Horizon(Environment environment) {
+    Horizon(Environment environment, Certificates certificates) {
         this.environment = environment;
+        this.certificates = certificates;
     }
 
     /// Call it only once the ledger has switched, since an earlier release knows no floor.
-    ///
-    /// @param provenMs the ledger's time, or 0 if none is proven yet
-    public void review(long provenMs) {
-        long horizonMs = environment.settings().idHorizon().toMillis();
-        if (horizonMs == 0) return;
-        long wallMs = environment.loop().wallMillis();
-        long floorMs = Math.min(wallMs, provenMs) - horizonMs;
-        refusedBeforeMs = provenMs == 0 ? wallMs - horizonMs : floorMs;
+    public void review() {
+        horizonMs = environment.settings().idHorizon().toMillis();
+        long floorMs = refusedBeforeMs();
         if (floorMs - environment.store().floorMs() > horizonMs / RISES_PER_HORIZON)
             environment.store().raiseFloor(floorMs, environment.settings().idHorizon());
     }
@@ -35,6 +33,11 @@ public final class Horizon {
     boolean hides(long idHigh, long idLow) {
         long stampMs = StampedIds.stampOf(idHigh, idLow);
         return stampMs != StampedIds.NONE
-                && stampMs < Math.max(refusedBeforeMs, environment.store().floorMs());
+                && stampMs < Math.max(refusedBeforeMs(), environment.store().floorMs());
+    }
+
+    /// Keeps the answer the same at a gateway that has forgotten nothing yet.
+    private long refusedBeforeMs() {
+        return horizonMs == 0 ? 0 : Math.min(environment.loop().wallMillis(), certificates.timeMillis()) - horizonMs;
     }
 }

@@ -125,7 +125,7 @@ public final class Tenure implements BankChain.Listener {
         this.fitness = fitness;
         writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
-        horizon = new Horizon(environment);
+        horizon = new Horizon(environment, certificates);
         outbox = new Outbox(environment, inbox, nodes, signer);
         phase = firstPhase();
     }
