@@ -39,6 +39,7 @@ class StanceTest {
             while (!stance.listens()) run(STEP_MILLIS, 5, 0);
             rests.add(millis - since);
             while (stance.isAside()) run(STEP_MILLIS, 5, 0);
+            assertEquals(rests.getLast() + 400, millis - since);
         }
         assertEquals(List.of(50L, 500L, 1000L, 2000L, 4000L, 4000L), rests);
         assertFalse(stance.hasSlack(millis * 1_000_000));
