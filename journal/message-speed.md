@@ -33,6 +33,7 @@ One process served ten banks, and was offered 2,000 single payments a second for
 |---|---|---|
 | Before | 41,632 | 1,200, a third of them rejections |
 | With the probe, two runs | 0 and 0 | 2,300 and 1,600 |
+| With all changes, offered 12,000 at a load of 50, on 6.4 cores | 0 | 5,300 |
 
 ## Cost
 
@@ -45,4 +46,5 @@ Much of the rest is waking threads, socket calls, and what each bank pays for ea
 - Calls share one tick for their timeouts, the XML reader knows the usual names, and an ended offer keeps little.
 
 The gain of each is not known, since runs of one build differed by more than all could gain. The goal has not been measured on a quiet machine.
+At 5,300 a second a payment took 1.2 ms with the refusals, 29% of it for garbage in a heap of 2 GiB. The busiest thread for messages took 0.2 cores.
 If one thread does not serve the largest bank there, reading and translating offers can leave it. They are a quarter of its work.
