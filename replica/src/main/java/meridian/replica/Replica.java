@@ -82,8 +82,14 @@ public final class Replica implements Part {
         parts.addAll(List.of(
                 accountability, follower, catchup, membership, new Reads(platform, follower, catchup::isCurrent)));
         parts.add(new OwnActDesk(platform.loop("acts"), platform.network(), membership));
-        parts.add(new PostOffice(platform.loop("execution")::nanoTime, platform.network(), () -> postDutyOf(name)));
+        parts.add(new PostOffice(
+                platform.loop("execution")::nanoTime, platform.network(), () -> postDutyOf(name), this::hasNewForms));
         follower.listen(new ToMembershipAndAudit());
+    }
+
+    private boolean hasNewForms() {
+        Membership.Current now = membership.current();
+        return now != null && now.state().hasNewForms();
     }
 
     /// Letters between banks are the first thing that a node gives up.

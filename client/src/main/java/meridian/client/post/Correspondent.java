@@ -37,6 +37,7 @@ final class Correspondent {
     private int standingBytes;
     private int turn;
     private long nextCallNanos;
+    private long knocksUntilMs;
 
     /// @param turn spreads the pairs of banks over the relays
     Correspondent(int bank, Loop loop, Relays relays, int turn) {
@@ -102,6 +103,10 @@ final class Correspondent {
         lines.values().forEach(Line::tick);
     }
 
+    void wake(long untilMs) {
+        knocksUntilMs = Math.max(knocksUntilMs, untilMs);
+    }
+
     /// Asks every gateway of the bank for its card, if a letter may be waiting for one.
     void callIfNeeded(Card own) {
         long now = loop.nanoTime();
@@ -111,5 +116,6 @@ final class Correspondent {
         if (relay == null) return;
         nextCallNanos = now + CALL_NANOS;
         relays.send(relay, bank, PostMessage.Carry.EVERY_BOX, new Parcel.Greeting(own, true));
+        if (lines.isEmpty() && loop.wallMillis() < knocksUntilMs) relays.knock(bank, turn);
     }
 }

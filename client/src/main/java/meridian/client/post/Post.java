@@ -87,6 +87,11 @@ public final class Post {
         return letter;
     }
 
+    /// Until then, asks the bank to listen whenever a letter waits and none of its gateways is known.
+    public void wake(int bank, long untilMs) {
+        correspondent(bank).wake(untilMs);
+    }
+
     /// Whether a bank answers, and yet none of its gateways keeps up with the letters.
     public boolean isBehind(int bank) {
         return correspondent(bank).isBehind();

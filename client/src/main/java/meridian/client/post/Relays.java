@@ -75,6 +75,11 @@ final class Relays {
         gateway.post().send(relay, new PostMessage.Carry(bank, box, toBox, new Bytes(out.toBytes())));
     }
 
+    void knock(int bank, int turn) {
+        List<Peer.Node> members = nodes(Role.CORE);
+        gateway.post().send(members.get(Math.floorMod(turn, members.size())), new PostMessage.Knock(bank));
+    }
+
     private void review() {
         live = answering(Role.STANDBY);
         if (live.isEmpty()) live = answering(Role.CORE);

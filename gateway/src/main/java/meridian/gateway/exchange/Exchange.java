@@ -221,6 +221,7 @@ public final class Exchange {
                     deadlineMs,
                     ticket.voucher(),
                     new Bytes(cuttings.get(position))));
+            if (!isShownFirst) loop.post(() -> post.wake(payee, deadlineMs));
             CompletableFuture<Offers.Heard> hearing = onLoop(() -> isShownFirst || courier.hasRoomForPaid(payee)
                     ? offers.make(payee, ref, deadlineMs, offer)
                     : completedFuture(new Offers.Heard.Nothing(Obstacle.TOO_MANY_MESSAGES)));

@@ -9,22 +9,27 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.message.PostMessage;
 import meridian.protocol.port.Loop;
 import meridian.transport.loop.ThreadLoop;
 import org.jspecify.annotations.Nullable;
 
 /// Runs one bank's [Exchange] on real threads and files, from its first use. Until then the bank has no thread,
-/// connection or file for
-/// it. A failure ends only the exchange, and the next call begins another.
+/// connection or file for it, except for a while after another bank has knocked. A failure ends only the exchange, and
+/// the next call begins another.
 public final class ExchangeHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ExchangeHost.class.getName());
     private static final Duration CLOSING = Duration.ofSeconds(2);
+
+    /// After a knock, so that no other bank or node can make this one pay for messages for good.
+    private static final Duration AWAKE = Duration.ofMinutes(10);
 
     /// Shared by all the banks of a process, and each made when one first needs it.
     private static final Map<Integer, Loop> THREADS = new ConcurrentHashMap<>();
@@ -41,6 +46,8 @@ public final class ExchangeHost implements AutoCloseable {
     private final Supplier<Translator> translator;
     private @Nullable Life life;
     private boolean isClosed;
+    /// By the bank itself.
+    private boolean isUsed;
 
     /// For the gateway with this data folder.
     public ExchangeHost(Gateway gateway, Path data, SaltKeys keys, Supplier<Translator> translator) {
@@ -52,9 +59,12 @@ public final class ExchangeHost implements AutoCloseable {
         spool = new FolderSpool(data.resolve("letters.1-" + whose));
     }
 
-    /// Begins at once if an earlier process had, so that the index of credits keeps up with the feed.
+    /// Begins at once if an earlier process had, so that the index of credits keeps up and waiting messages go out.
     public void resume() {
-        if (Files.exists(folder)) {
+        awaitKnock();
+        if (Files.exists(folder)
+                || !spool.items(Spool.Side.PAID).isEmpty()
+                || !spool.items(Spool.Side.TO).isEmpty()) {
             var _ = exchange();
         }
     }
@@ -62,11 +72,30 @@ public final class ExchangeHost implements AutoCloseable {
     /// Call it only after the switch to version 3 of the rules.
     public synchronized Exchange exchange() {
         if (isClosed) throw new UnavailableException("the gateway has stopped");
+        isUsed = true;
+        return living().exchange;
+    }
+
+    private Life living() {
         if (life == null || life.hasEnded) {
             life = new Life();
             life.exchange.start();
         }
-        return life.exchange;
+        return life;
+    }
+
+    private void awaitKnock() {
+        var isHeard = new AtomicBoolean();
+        gateway.post().deliverTo((_, message) -> {
+            if (message instanceof PostMessage.Knock && gateway.hasNewForms() && !isHeard.getAndSet(true))
+                Thread.startVirtualThread(this::wake);
+        });
+    }
+
+    private synchronized void wake() {
+        if (isClosed) return;
+        Life woken = living();
+        woken.after(AWAKE, woken::endUnlessUsed);
     }
 
     @Override
@@ -122,9 +151,21 @@ public final class ExchangeHost implements AutoCloseable {
             }
         }
 
+        void endUnlessUsed() {
+            synchronized (ExchangeHost.this) {
+                if (!isUsed) end();
+            }
+        }
+
         void end() {
-            if (!hasEnded) store.close();
-            hasEnded = true;
+            synchronized (ExchangeHost.this) {
+                if (hasEnded) return;
+                hasEnded = true;
+                awaitKnock();
+                try (store) {
+                    if (!isUsed) store.clear();
+                }
+            }
         }
     }
 }

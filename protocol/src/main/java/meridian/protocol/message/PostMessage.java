@@ -10,7 +10,8 @@ public sealed interface PostMessage extends Message {
     Variants<PostMessage> VARIANTS = new Variants<PostMessage>("post message")
             .with(1, Listen.class, in -> new Listen(in.i64()))
             .with(2, Listening.class, _ -> new Listening())
-            .with(3, Carry.class, in -> new Carry(in.u16(), in.i64(), in.i64(), new Bytes(in.bytes(Carry.MAX_BYTES))));
+            .with(3, Carry.class, in -> new Carry(in.u16(), in.i64(), in.i64(), new Bytes(in.bytes(Carry.MAX_BYTES))))
+            .with(4, Knock.class, in -> new Knock(in.u16()));
 
     /// Asks a relay for what is sent to this box of the gateway's bank. A gateway repeats it twice a second.
     record Listen(long box) implements PostMessage {
@@ -34,6 +35,21 @@ public sealed interface PostMessage extends Message {
 
         @Override
         public void write(Writer out) {}
+    }
+
+    /// Asks a bank's writer to listen. It goes through a member, by a connection that every writer has anyway.
+    ///
+    /// @param bank the receiver's
+    record Knock(int bank) implements PostMessage {
+        @Override
+        public Lane lane() {
+            return Lane.DATA;
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u16(bank);
+        }
     }
 
     /// Bytes that a relay passes on unread.

@@ -6,10 +6,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.TokenBucket;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.message.PostMessage.Carry;
@@ -36,6 +39,8 @@ public final class PostOffice implements Part {
     /// A node that has just taken a seat has better things to do.
     private static final long SETTLING_NANOS = 3_000_000_000L;
 
+    private static final long KNOCK_NANOS = 200_000_000;
+
     /// What a node can spare for letters.
     public enum Duty {
         /// A watcher, or a node that is behind or strained.
@@ -59,6 +64,11 @@ public final class PostOffice implements Part {
     private final Network network;
     private final Supplier<Duty> duty;
     private final Map<Integer, LinkedHashMap<Peer.Gateway, Box>> boxes = new HashMap<>();
+    private final BooleanSupplier hasNewForms;
+    /// These two take no lock, since the threads of other lanes use them.
+    private final Map<Integer, Peer.Gateway> writers = new ConcurrentHashMap<>();
+
+    private final Map<Integer, Long> knockedNanos = new ConcurrentHashMap<>();
     private final Map<Integer, TokenBucket> bySender = new HashMap<>();
     private final Map<Pair, TokenBucket> byPair = new HashMap<>();
     private final TokenBucket inAll;
@@ -67,7 +77,8 @@ public final class PostOffice implements Part {
     private long sweptNanos;
 
     /// It asks for its duty on any thread.
-    public PostOffice(LongSupplier clock, Network network, Supplier<Duty> duty) {
+    public PostOffice(LongSupplier clock, Network network, Supplier<Duty> duty, BooleanSupplier hasNewForms) {
+        this.hasNewForms = hasNewForms;
         this.clock = clock;
         this.network = network;
         this.duty = duty;
@@ -80,7 +91,9 @@ public final class PostOffice implements Part {
 
     @Override
     public void receive(Peer from, Message message) {
-        if (!(from instanceof Peer.Gateway gateway) || !(message instanceof PostMessage post)) return;
+        if (!(from instanceof Peer.Gateway gateway)) return;
+        if (message instanceof ClientMessage.Subscribe) writers.put(gateway.bank(), gateway);
+        if (!(message instanceof PostMessage post)) return;
         switch (post) {
             case PostMessage.Listen(long box) -> {
                 if (listen(gateway, box)) network.send(gateway, new PostMessage.Listening());
@@ -91,7 +104,18 @@ public final class PostOffice implements Part {
                     network.broadcast(to, new Carry(gateway.bank(), carry.fromBox(), carry.toBox(), carry.parcel()));
             }
             case PostMessage.Listening _ -> {}
+            case PostMessage.Knock knock -> passOn(knock);
         }
+    }
+
+    private void passOn(PostMessage.Knock knock) {
+        Peer.Gateway writer = writers.get(knock.bank());
+        if (writer == null || !hasNewForms.getAsBoolean()) return;
+        long now = clock.getAsLong();
+        Long before = knockedNanos.get(knock.bank());
+        if (before != null && now - before < KNOCK_NANOS) return;
+        knockedNanos.put(knock.bank(), now);
+        network.send(writer, knock);
     }
 
     private synchronized boolean listen(Peer.Gateway gateway, long box) {

@@ -3,9 +3,11 @@ package meridian.replica.post;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.message.PostMessage.Carry;
 import meridian.protocol.wire.Bytes;
@@ -18,8 +20,16 @@ class PostOfficeTest {
     private long nanos;
     private int carried;
     private Duty duty = Duty.STANDBY;
-    private final PostOffice office =
-            new PostOffice(() -> nanos, (_, message) -> carried += message instanceof Carry ? 1 : 0, () -> duty);
+    private boolean hasNewForms;
+    private final List<Peer> knockedAt = new ArrayList<>();
+    private final PostOffice office = new PostOffice(
+            () -> nanos,
+            (to, message) -> {
+                carried += message instanceof Carry ? 1 : 0;
+                if (message instanceof PostMessage.Knock) knockedAt.add(to);
+            },
+            () -> duty,
+            () -> hasNewForms);
 
     /// How many MiB get through, of 64 sent at once.
     private int flood(int from, int to) {
@@ -27,6 +37,19 @@ class PostOfficeTest {
         carried = 0;
         for (int i = 0; i < 256; i++) office.receive(new Peer.Gateway(from, 1), new Carry(to, 5, 7, QUARTER_MIB));
         return carried / 4;
+    }
+
+    @Test
+    void knocksReachOnlyTheirBanksWriterSeldomAndNotBeforeTheSwitch() {
+        var writer = new Peer.Gateway(1, 2);
+        for (var each : List.of(new Peer.Gateway(1, 1), writer, new Peer.Gateway(2, 1)))
+            office.receive(each, new ClientMessage.Subscribe(0));
+        office.receive(new Peer.Gateway(0, 1), new PostMessage.Knock(1));
+        assertEquals(List.of(), knockedAt);
+
+        hasNewForms = true;
+        for (int bank : List.of(1, 1, 9, 1)) office.receive(new Peer.Gateway(0, 1), new PostMessage.Knock(bank));
+        assertEquals(List.of(writer), knockedAt);
     }
 
     @Test

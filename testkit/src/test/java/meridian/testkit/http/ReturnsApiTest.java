@@ -381,19 +381,44 @@ class ReturnsApiTest extends MessagesOverHttp {
         assertFalse(ledger.asBank("B02", "/v1/inbox?timeout_ms=0", null).text().contains("C&amp;1"));
     }
 
-    @Test
-    void aTransferBetweenBanksNeedsNoVerdictAndPaysOnce() throws Exception {
-        UUID id = randomUUID();
-        String sent = pacs008(
+    private static String pacs009(UUID id, String from) {
+        return pacs008(
                         "M",
                         tag(
                                 "CdtTrfTxInf",
                                 tag("PmtId", tag("EndToEndId", "E") + tag("UETR", id))
                                         + "<IntrBkSttlmAmt Ccy='EUR'>8</IntrBkSttlmAmt>" + agent("Dbtr", "B03")
-                                        + tag("DbtrAcct", tag("Id", account("B03-8"))) + agent("Cdtr", "B02")))
+                                        + tag("DbtrAcct", tag("Id", account(from))) + agent("Cdtr", "B02")))
                 .replace("pacs.008", "pacs.009")
                 .replace("FIToFICstmrCdtTrf", "FICdtTrf")
                 .replace(STAMP, Instant.now().toString());
+    }
+
+    @Test
+    void aBankThatHasNeverUsedMessagesGetsWhatNeedsNoVerdict() throws Exception {
+        UUID paid = pay(randomUUID(), "B02-12", "B03-12", "3");
+        wipeTheGateway();
+        assertEquals("ACSC", send("B03", pacs004("M", part("R", paid, "3"))));
+        String recall = post("B03", "/v1/messages", camt056("B03", "B02")).field("ref");
+        UUID id = randomUUID();
+        assertEquals("ACSC", send("B03", pacs009(id, "B03-12")));
+
+        assertEquals(List.of("8.00", "B02-99"), fields(next("B02", "pacs.009", id), "amount", "account"));
+        assertEquals(List.of("3.00"), fields(next("B02", "pacs.004", paid), "amount"));
+        assertEquals(List.of("B03"), fields(next("B02", "camt.056", recall), "from"));
+        try (Stream<Path> files = Files.walk(directory.resolveSibling(GATEWAY), 2)) {
+            assertEquals(
+                    2,
+                    files.filter(file -> file.toString().matches(".*/credits[^/]*"))
+                            .count(),
+                    "B01 has no index");
+        }
+    }
+
+    @Test
+    void aTransferBetweenBanksNeedsNoVerdictAndPaysOnce() throws Exception {
+        UUID id = randomUUID();
+        String sent = pacs009(id, "B03-8");
         assertEquals("PDNG not_settled", send("B02", pacs028(id)));
 
         assertEquals("ACSC", send("B03", sent));
