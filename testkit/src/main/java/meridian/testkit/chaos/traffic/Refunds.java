@@ -20,6 +20,9 @@ final class Refunds {
     private static final int AMOUNT = 10;
     private static final int PART = 4;
 
+    /// After this long, as in an outage, a part that holds up another may be cancelled by it.
+    private static final Duration ABANDONED = Duration.ofSeconds(7);
+
     private final SplittableRandom dice;
     private final Script script;
     private final Account payer;
@@ -49,6 +52,7 @@ final class Refunds {
     private void payAndReturn(UUID id) throws InterruptedException {
         String payment = Pacs.envelope("refunded", 1, Remittances.transaction(id, payer, payee, AMOUNT));
         expect("the payment " + id, "ACSC", settle(payer, "/v1/pacs.008", () -> payment, dice));
+        long beganNanos = System.nanoTime();
         var sending = new ArrayList<FutureTask<String>>();
         for (int i = 0; i < 6; i++) {
             SplittableRandom own = dice.split();
@@ -64,9 +68,10 @@ final class Refunds {
                     "the copies of the returns of " + id,
                     first.toString(),
                     statuses.subList(3, 6).toString());
+            boolean isAbandoned = first.contains("RJCTDS02") && System.nanoTime() - beganNanos > ABANDONED.toNanos();
             expect(
                     "the returns of " + id,
-                    "[ACSC, ACSC, RJCTAM09]",
+                    isAbandoned ? "[ACSC, ACSC, RJCTDS02]" : "[ACSC, ACSC, RJCTAM09]",
                     first.stream().sorted().toList().toString());
         } catch (ExecutionException e) {
             throw new IllegalStateException(e);
