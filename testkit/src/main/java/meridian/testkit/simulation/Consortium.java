@@ -46,6 +46,7 @@ public final class Consortium {
                 .forEach((name, volume) ->
                         nodes.add(new SimNode(world, name, roster().requireNode(name), nodes.size() % sites, volume)));
         for (int bank = 0; bank < payingBanks; bank++) banks.add(new SimBank(world, bank, bank % sites));
+        for (int bank : world.founding().bystanders) new Bystander(world, bank, bank % sites).start();
     }
 
     /// Core nodes, standbys and watchers as they were founded, then any copies.

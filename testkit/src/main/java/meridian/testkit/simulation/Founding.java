@@ -14,6 +14,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.NewForms;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Charter;
@@ -48,6 +49,7 @@ final class Founding {
     final Keyring keyring = new Keyring(scheme);
     final Map<String, Volume> volumes = new LinkedHashMap<>();
     final List<BankSecrets> secrets = new ArrayList<>();
+    final List<Integer> bystanders = new ArrayList<>();
     final OpeningBalances balances;
     final Genesis genesis;
     final SigningDomain domain;
@@ -60,6 +62,7 @@ final class Founding {
             int standbys,
             int watchers,
             int payingBanks,
+            int bystanders,
             int idleAccounts,
             Parameters parameters,
             Function<String, Location> locations,
@@ -74,10 +77,18 @@ final class Founding {
         balances = openAccounts(payingBanks, idleAccounts);
         for (int i = Math.max(USUAL_GOVERNORS, cores + standbys);
                 plans.size() > Roster.MAX_GOVERNORS && i < plans.size();
-                i++) secrets.set(i, secrets.get(i).asking(Charter.asked(false, null), scheme));
+                i++) makeParticipant(i);
+        for (int i = plans.size(); i < plans.size() + bystanders; i++) {
+            foundBank(List.of(), dice);
+            if (NewForms.holdUnder(rulesVersion)) makeParticipant(i);
+            this.bystanders.add(i);
+        }
         var descriptions = secrets.stream().map(BankSecrets::description).toList();
-        var founders = Genesis.found("EUR", 2, balances.state(), parameters, descriptions, scheme)
-                .founders();
+        // An earlier release's ceremony let any number of banks govern.
+        var founders = NewForms.holdUnder(rulesVersion)
+                ? Genesis.found("EUR", 2, balances.state(), parameters, descriptions, scheme)
+                        .founders()
+                : descriptions.stream().map(bank -> bank.verified(scheme)).toList();
         genesis = new Genesis(rulesVersion, "EUR", 2, balances.state(), parameters, founders);
         domain = genesis.domain(scheme);
     }
@@ -89,6 +100,10 @@ final class Founding {
     /// Makes the keys and the disk of a bank that is not in the genesis, with one standby.
     BankSecrets foundLateBank(Role role, Dice dice) {
         return foundBank(List.of(plan(role, volumes.size(), dice)), dice);
+    }
+
+    private void makeParticipant(int bank) {
+        secrets.set(bank, secrets.get(bank).asking(Charter.asked(false, null), scheme));
     }
 
     private NodePlan plan(Role role, int index, Dice dice) {

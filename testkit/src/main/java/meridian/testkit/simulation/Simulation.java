@@ -27,6 +27,7 @@ public final class Simulation {
     private int standbys;
     private int watchers;
     private int banks = 2;
+    private int bystanders;
     private int idleAccounts;
     private int sites = 1;
     private Function<String, Location> locations = _ -> Location.UNKNOWN;
@@ -68,6 +69,12 @@ public final class Simulation {
         return this;
     }
 
+    /// Further banks with no accounts, each with a [Bystander] for a gateway. They are participants if the rules allow.
+    public Simulation bystanders(int count) {
+        bystanders = count;
+        return this;
+    }
+
     /// Further accounts that no traffic uses, which make the state large beside what changes in it.
     public Simulation idleAccounts(int count) {
         idleAccounts = count;
@@ -105,6 +112,7 @@ public final class Simulation {
                 standbys,
                 watchers,
                 banks,
+                bystanders,
                 idleAccounts,
                 tuning.parameters(),
                 locations,

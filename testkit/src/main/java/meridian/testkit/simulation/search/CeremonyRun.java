@@ -18,7 +18,6 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
 import meridian.testkit.simulation.search.Counts.Measure;
@@ -43,7 +42,7 @@ final class CeremonyRun {
 
     CeremonyRun(long seed) {
         dice = new Dice(seed ^ 0xCE7EL << 40).fork();
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(7)
                 .standbys(0)
                 .banks(2)

@@ -83,7 +83,7 @@ final class Customers {
                 consortium.chain().commitAt(consortium.chain().height()).timeMillis();
         var change = new Change.SetParameter(Parameter.ABSENCE_MILLIS, dice.scale(20_000, 30_000));
         var proposal = new Proposal(dice.nextLong(Long.MAX_VALUE), ledgerMillis + ACT_LIFE.toMillis(), change);
-        Bytes act = consortium.approved(proposal, consortium.roster().banks());
+        Bytes act = consortium.approved(proposal, consortium.roster().governors());
         var honest = new ArrayList<>(consortium.nodes());
         honest.removeIf(node -> !consortium.checker().trusts(node.name()));
         offerUntilEnacted(dice.pick(honest), act, proposal);

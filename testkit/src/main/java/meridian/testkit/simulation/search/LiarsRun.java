@@ -11,7 +11,6 @@ import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
@@ -35,7 +34,7 @@ final class LiarsRun {
 
     LiarsRun(long seed) {
         dice = new Dice(seed ^ 0x11A5L << 40).fork();
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(dice.chance(0.65) ? 4 : 7)
                 .standbys(dice.nextInt(3))
                 .watchers(dice.nextInt(2))

@@ -26,7 +26,6 @@ import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.machine.Machine;
 import meridian.testkit.simulation.network.Envelope;
@@ -51,7 +50,7 @@ final class OpeningsRun {
     OpeningsRun(long seed) {
         dice = new Dice(seed ^ 0x0BE2L << 40).fork();
         boolean hasShortTurns = dice.chance(0.3);
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(dice.chance(0.4) ? 4 : 7)
                 .banks(2)
                 .sites(2 + dice.nextInt(3))

@@ -14,7 +14,6 @@ import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
 
@@ -30,7 +29,7 @@ final class OutageRun {
 
     OutageRun(long seed) {
         dice = new Dice(seed ^ 0x0A7AL << 40).fork();
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(dice.chance(0.3) ? 4 : 7)
                 .standbys(1 + dice.nextInt(2))
                 .banks(2)

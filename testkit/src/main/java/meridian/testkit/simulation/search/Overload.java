@@ -18,7 +18,6 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.Tuning;
 import meridian.testkit.simulation.machine.Costs;
@@ -56,7 +55,7 @@ public final class Overload {
         dice = new Dice(seed).fork().fork().fork();
         isCrowded = isCrowded(seed);
         int replyBytes = (int) dice.scale(32 << 10, 128 << 10);
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(dice.chance(0.7) ? 4 : 7)
                 .banks(isCrowded ? ALL_BANKS : 4 + dice.nextInt(5))
                 .sites(1 + dice.nextInt(4))

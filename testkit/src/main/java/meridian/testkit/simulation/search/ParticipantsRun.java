@@ -11,7 +11,6 @@ import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
@@ -41,7 +40,7 @@ final class ParticipantsRun {
 
     ParticipantsRun(long seed) {
         dice = new Dice(seed ^ 0x9A27L << 40).fork();
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(GOVERNORS)
                 .banks(GOVERNORS + 2)
                 .sites(1 + dice.nextInt(4))

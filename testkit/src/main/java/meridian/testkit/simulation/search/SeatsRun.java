@@ -23,7 +23,6 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
@@ -50,7 +49,7 @@ final class SeatsRun {
         dice = new Dice(seed ^ 0x5EA7L << 40).fork();
         small = dice.chance(0.75) ? 4 : 7;
         large = small + (dice.chance(small == 4 ? 0.1 : 0.4) ? 6 : 3);
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(small)
                 .standbys(large - small + dice.nextInt(2))
                 .watchers(dice.nextInt(2))

@@ -15,7 +15,6 @@ import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Tuning;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Weather;
@@ -35,7 +34,7 @@ final class Setups {
         double draw = dice.nextDouble();
         int faults = 1;
         while (draw >= SHARE_WITH_F_UP_TO[faults]) faults++;
-        Consortium consortium = Simulation.withSeed(seed)
+        Consortium consortium = WideSeeds.simulation(seed)
                 .rules(rules)
                 .cores(3 * faults + 1)
                 .standbys(dice.nextInt(3))

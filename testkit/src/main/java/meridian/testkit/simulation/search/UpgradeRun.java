@@ -207,6 +207,10 @@ final class UpgradeRun {
             case ClientMessage.Reply reply ->
                 reply.finding() instanceof Finding.Agents || reply.finding() instanceof Finding.RosterChanges;
             case FollowMessage.Manifest head -> hasNewForms(head.content());
+            case ConsensusMessage.HoldingChanges _,
+                    ConsensusMessage.Urge _,
+                    ClientMessage.OwnAct _,
+                    ClientMessage.ActJudged _ -> true;
             default -> false;
         };
     }

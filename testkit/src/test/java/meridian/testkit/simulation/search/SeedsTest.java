@@ -10,6 +10,7 @@ import meridian.testkit.simulation.search.Counts.Measure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
@@ -37,6 +38,12 @@ class SeedsTest {
         assertEquals(SHARE, result.passed().get(Measure.SEEDS));
         assertLongEnough(result.passed());
         assertTrue(result.passed().get(Measure.OFFERS_PAID) > 0, "banks would also agree if no offer were paid");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theFirstSeedWithManyBanksKeepsEveryPromise(Plot plot) {
+        assertDoesNotThrow(() -> plot.run(WideSeeds.FIRST));
     }
 
     /// A change to the code changes what a seed does, so each bug also has a scenario of its own. The journal says

@@ -16,9 +16,9 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
-import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
+import meridian.testkit.simulation.search.WideSeeds;
 
 /// A plot in which three or four of seven members give two banks conflicting certificates, at least one of them early.
 /// The liars then vanish, and everyone else loses power before any evidence has passed. What is left on the disks must
@@ -53,7 +53,7 @@ public final class ForkRun {
     public ForkRun(long seed) {
         this.seed = seed;
         dice = new Dice(seed ^ 0xF02CL << 40).fork();
-        consortium = Simulation.withSeed(seed)
+        consortium = WideSeeds.simulation(seed)
                 .cores(7)
                 .standbys(1)
                 .watchers(1)

@@ -84,7 +84,7 @@ record Rollback(Scene scene, Reach first, Reach second, boolean endsEpoch) {
                     new Change.RestNode(scene.liars().getLast().name(), true));
             var _ = asked.replica()
                     .membership()
-                    .submit(consortium.approved(rest, consortium.roster().banks()));
+                    .submit(consortium.approved(rest, consortium.roster().governors()));
             scene.await(
                     "the epoch's end",
                     () -> asked.replica().accountability().report().epochs().epoch() > epoch);
