@@ -89,6 +89,20 @@ class BoundariesTest {
                 .check(CODE);
     }
 
+    /// In a cold JVM they can deadlock: see `journal/bug-layout-hangs.md`.
+    @Test
+    void theProductStartsNoVirtualThread() {
+        DescribedPredicate<JavaAccess<?>> startsOne = DescribedPredicate.describe(
+                "the target starts virtual threads",
+                access -> access.getName().matches("ofVirtual|.*VirtualThread.*|mapConcurrent"));
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("meridian.testkit..")
+                .should()
+                .accessTargetWhere(startsOne)
+                .check(CODE);
+    }
+
     @Test
     void orderingsPoliciesOnlyAnswerAndItsMechanismKnowsNoTime() {
         noClasses()

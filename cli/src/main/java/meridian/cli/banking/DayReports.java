@@ -140,7 +140,7 @@ record DayReports(
 
     private static <T> FutureTask<T> start(Callable<T> request) {
         var task = new FutureTask<>(request);
-        Thread.startVirtualThread(task);
+        Thread.ofPlatform().daemon().start(task);
         return task;
     }
 

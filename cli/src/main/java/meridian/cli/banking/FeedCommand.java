@@ -103,7 +103,7 @@ public final class FeedCommand implements Subcommand {
             long next = number(page, "next_height");
             long known = number(page, "restarts");
             var coming = new FutureTask<>(() -> page(gateway, next, known));
-            if (next <= last) Thread.startVirtualThread(coming);
+            if (next <= last) Thread.ofPlatform().daemon().start(coming);
             try {
                 printEntries(page, out);
                 Terminal.out().flush();

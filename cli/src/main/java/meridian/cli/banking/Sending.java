@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import meridian.cli.Causes;
 import meridian.cli.CommandFailure;
 import meridian.cli.OutputFailure;
+import meridian.cli.Overlap;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -191,7 +192,7 @@ final class Sending {
                     .takeWhile(_ -> leftOpen == null)
                     .map(ofBank ->
                             Parcel.in(seriesByBank.computeIfAbsent(ofBank.getFirst().bank, _ -> new Series()), ofBank))
-                    .gather(Gatherers.mapConcurrent(underWay, parcel -> exchange(cluster, http, parcel)))
+                    .gather(Overlap.map(underWay, parcel -> exchange(cluster, http, parcel)))
                     .forEach(answered -> {
                         print(answered, tally);
                         progress.report(() -> tally.sent + " operations sent");

@@ -29,7 +29,7 @@ public record Vigil(ClusterHttp http, String healthPath) {
     /// @throws Silent once the target answers nothing, or is unwell while one of the others is well
     public <T> T whileAlive(Entry target, List<Entry> others, Callable<T> step) throws InterruptedException {
         var task = new FutureTask<>(step);
-        Thread.startVirtualThread(task);
+        Thread.ofPlatform().daemon().start(task);
         try {
             while (true) {
                 try {

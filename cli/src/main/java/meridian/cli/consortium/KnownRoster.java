@@ -48,7 +48,7 @@ public record KnownRoster(Roster roster, boolean isCurrent) {
     /// As [#of], or that of the genesis once `limit` has passed.
     public static KnownRoster within(Duration limit, Cluster cluster) throws IOException, InterruptedException {
         var asking = new FutureTask<>(() -> of(cluster));
-        Thread.startVirtualThread(asking);
+        Thread.ofPlatform().daemon().start(asking);
         try {
             return asking.get(limit.toMillis(), TimeUnit.MILLISECONDS);
         } catch (TimeoutException _) {

@@ -66,7 +66,7 @@ final class InboxReader {
     }
 
     void read(List<Messages> gateways) throws InterruptedException {
-        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (var threads = Executors.newCachedThreadPool()) {
             for (Future<Boolean> reader : threads.invokeAll(gateways.stream()
                     .<Callable<Boolean>>map(gateway -> () -> follow(gateway))
                     .toList())) {

@@ -15,9 +15,9 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import meridian.cli.Causes;
+import meridian.cli.Overlap;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterHttp;
@@ -72,7 +72,7 @@ final class Submission {
     /// Finishes every row, whatever fails along the way, and the early ones while the later ones are being sent.
     /// Only if a row cannot be passed on does it stop sending, and throw.
     void run(BiFunction<String, Deadline, BankGateway> gateways) throws InterruptedException {
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
             Map<String, IntStream.Builder> byBank = rowsByBank();
             int inFlight = MAX_IN_FLIGHT / Math.max(1, byBank.size());
             byBank.forEach((bank, rows) -> threads.execute(() -> {
@@ -161,8 +161,7 @@ final class Submission {
             IntStream.iterate(0, first -> first < rows.length, first -> endOfChunk(rows, first + chunkSize))
                     .mapToObj(first -> Arrays.copyOfRange(rows, first, endOfChunk(rows, first + chunkSize)))
                     .map(chunk -> new Chunk(series.next(), chunk))
-                    .gather(Gatherers.mapConcurrent(
-                            Math.min(inFlight / chunkSize, Series.MOST_UNDER_WAY), this::settle))
+                    .gather(Overlap.map(Math.min(inFlight / chunkSize, Series.MOST_UNDER_WAY), this::settle))
                     .forEach(answered::addAndGet);
             if (failure != null) throw failure;
         }

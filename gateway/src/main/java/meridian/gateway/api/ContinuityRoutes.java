@@ -32,7 +32,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// What keeps a bank paying while its gateways and keys change: takeover, new keys and snapshots.
 final class ContinuityRoutes {
-    private static final Executor MAY_BLOCK = Thread::startVirtualThread;
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(1);
 
     private record Keys(Signer payment, Signer gateway) {}
@@ -74,7 +73,8 @@ final class ContinuityRoutes {
 
     /// The files are those that the settings named at the start, so the caller is told what was in them.
     private static CompletionStage<Response> reload(Api api, Call call) {
-        var refusals = supplyAsync(() -> api.reloadFor(call.tenant().name()), MAY_BLOCK);
+        var refusals = supplyAsync(
+                () -> api.reloadFor(call.tenant().name()), call.request().blockingThreads());
         return call.answer(reloadKeys(call).thenCombine(refusals, (keys, _) -> keys), now -> {
             ObjectNode json = OperatorRoutes.statusOf(call.tenant(), now.status);
             var refused = json.putArray("not_reloaded");
@@ -90,9 +90,10 @@ final class ContinuityRoutes {
                 Collections.min(List.of(ROSTER_TIMEOUT, call.writeTimeout().dividedBy(2)));
         Tenant tenant = call.tenant();
         Gateway gateway = call.gateway();
-        return supplyAsync(() -> new Keys(read(tenant.paymentKeyFile()), read(tenant.gatewayKeyFile())), MAY_BLOCK)
+        Executor mayBlock = call.request().blockingThreads();
+        return supplyAsync(() -> new Keys(read(tenant.paymentKeyFile()), read(tenant.gatewayKeyFile())), mayBlock)
                 .thenCompose(keys -> gateway.refreshRoster(roster -> admits(roster, tenant, keys), rosterTimeout)
-                        .handleAsync((roster, _) -> reconnect(tenant, keys, roster), MAY_BLOCK)
+                        .handleAsync((roster, _) -> reconnect(tenant, keys, roster), mayBlock)
                         .thenCompose(payment -> gateway.usePaymentKey(payment, call.writeTimeout()))
                         .thenApply(status -> new Reloaded(keys, status)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(

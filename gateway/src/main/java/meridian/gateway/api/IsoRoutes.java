@@ -211,6 +211,6 @@ final class IsoRoutes {
                         throw new HttpError(refusal.httpStatus(), refusal.reason(), refusal.explanation());
                     }
                 },
-                Thread::startVirtualThread);
+                call.request().blockingThreads());
     }
 }

@@ -56,7 +56,6 @@ final class ChunkedOutput extends OutputStream {
     }
 
     @Override
-    @SuppressWarnings("ThreadPriorityCheck")
     public void flush() throws IOException {
         if (filled == 0) return;
         if (!isWanted) throw new IOException("nobody wants the body");
@@ -64,6 +63,5 @@ final class ChunkedOutput extends OutputStream {
         if (!inFlight.isSuccess()) throw new IOException("the caller left", inFlight.cause());
         inFlight = channel.writeAndFlush(new DefaultHttpContent(Unpooled.copiedBuffer(chunk, 0, filled)));
         filled = 0;
-        Thread.yield(); // Virtual threads are not preempted, and a fast caller never makes this one wait.
     }
 }

@@ -6,7 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.server.http.Request.TimeLimit;
@@ -33,7 +33,7 @@ final class Exchange {
     private final AtomicLong charged = new AtomicLong();
     private final CompletableFuture<Response> answer = new CompletableFuture<>();
     private @Nullable CompletionStage<Response> work;
-    private volatile @Nullable Semaphore turn;
+    private volatile @Nullable Turns turn;
     private Door.@Nullable Pass pass;
     private boolean isPutOff;
 
@@ -119,6 +119,7 @@ final class Exchange {
     /// @param onStarted is run, on any thread, once a request that was [put off][#isPutOff] is so no longer
     CompletionStage<Response> start(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         request.setAccount(this::chargeExtra);
+        request.setParty(party);
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
@@ -146,8 +147,7 @@ final class Exchange {
     private CompletionStage<Response> run(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         if (isCostly()) {
             request.setThread(party.workers());
-            return CompletableFuture.runAsync(() -> awaitTurn(channel, patience), Thread::startVirtualThread)
-                    .thenComposeAsync(_ -> handle(channel), party.workers());
+            return handleInTurn(channel, patience);
         }
         if (request.work() != Work.READ && bodyBytes < LARGE_BODY_BYTES) return handle(channel);
         var started = new CompletableFuture<CompletionStage<Response>>();
@@ -203,19 +203,24 @@ final class Exchange {
         return limit == null || limit.timeout().compareTo(patience) > 0 ? patience : limit.timeout();
     }
 
-    private void awaitTurn(Channel channel, Duration patience) {
-        Semaphore turns = party.turnsAt(request.route());
-        long waitNanos = longestWait(patience).toNanos();
-        try {
-            if (turns.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
-                turn = turns;
-                party.costlyCalls().take(1, System.nanoTime());
-                TimeUnit.NANOSECONDS.sleep(party.costlyCalls().nanosUntilTokens(System.nanoTime()));
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
-        if (turn == null || !channel.isActive()) throw overloaded("other calls of this kind are still under way");
+    private CompletionStage<Response> handleInTurn(Channel channel, Duration patience) {
+        Turns turns = party.turnsAt(request.route());
+        return turns.take(longestWait(patience)).thenCompose(hasTurn -> {
+            if (!hasTurn) throw overloaded("other calls of this kind are still under way");
+            turn = turns;
+            party.costlyCalls().take(1, System.nanoTime());
+            long waitNanos = party.costlyCalls().nanosUntilTokens(System.nanoTime());
+            Executor atThePace = waitNanos == 0
+                    ? party.workers()
+                    : CompletableFuture.delayedExecutor(waitNanos, TimeUnit.NANOSECONDS, party.workers());
+            return CompletableFuture.supplyAsync(() -> handleUnlessGone(channel), atThePace)
+                    .thenCompose(stage -> stage);
+        });
+    }
+
+    private CompletionStage<Response> handleUnlessGone(Channel channel) {
+        if (!channel.isActive()) throw overloaded("other calls of this kind were under way until it left");
+        return handle(channel);
     }
 
     /// Charges for the answer, where that is larger than what was set aside.
@@ -236,8 +241,8 @@ final class Exchange {
     private void giveBack() {
         if (pass != null) pass.leave();
         party.bytes().giveBack(charged.get());
-        Semaphore held = turn;
-        if (held != null) held.release();
+        Turns held = turn;
+        if (held != null) held.giveBack();
     }
 
     static HttpError overloaded(String cause) {

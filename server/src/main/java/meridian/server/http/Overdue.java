@@ -31,7 +31,7 @@ final class Overdue {
     /// A stream lets go of what it holds only when it runs.
     static void discard(Response late, Channel channel) {
         if (!(late.body() instanceof Response.Stream body)) return;
-        Thread.startVirtualThread(() -> {
+        PartyThreads.SPARE.execute(() -> {
             try {
                 body.writeTo(new ChunkedOutput(channel, Duration.ZERO, false));
             } catch (IOException | RuntimeException _) {

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import meridian.protocol.flow.TokenBucket;
 
 /// Whoever is charged for a request, with its share of the server.
@@ -25,7 +24,8 @@ final class Party {
     private final long nanosPerSecond;
     private final Map<EventLoop, ThreadShare> threadTime = new ConcurrentHashMap<>();
     private final Executor workers;
-    private final Map<String, Semaphore> turns = new ConcurrentHashMap<>();
+    private final Map<String, Turns> turns = new ConcurrentHashMap<>();
+    private final Map<String, Executor> blocking = new ConcurrentHashMap<>();
 
     Party(
             Quota bytes,
@@ -89,7 +89,13 @@ final class Party {
     }
 
     /// Bounds the party's [costly][Routes.Handler#costly] calls of one route.
-    Semaphore turnsAt(String route) {
-        return turns.computeIfAbsent(route, _ -> new Semaphore(COSTLY_AT_ONCE, true));
+    Turns turnsAt(String route) {
+        return turns.computeIfAbsent(route, _ -> new Turns(COSTLY_AT_ONCE));
+    }
+
+    /// Each route has its own, so that one whose calls hang holds up no other.
+    Executor blockingThreadsAt(String route) {
+        return blocking.computeIfAbsent(
+                route, _ -> new PartyThreads("http-blocking", COSTLY_AT_ONCE, Integer.MAX_VALUE));
     }
 }

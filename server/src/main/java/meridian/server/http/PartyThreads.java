@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// Runs a party's tasks on a bounded number of threads, which it has and names only meanwhile. So a server's threads
 /// follow its work, and not the number of its parties.
 final class PartyThreads implements Executor {
-    private static final Executor THREADS = SpareThreads.named("http-spare");
+    /// For work that is bounded in another way.
+    static final Executor SPARE = SpareThreads.named("http-spare");
 
     private final String name;
     private final int mostThreads;
@@ -29,7 +30,7 @@ final class PartyThreads implements Executor {
     @Override
     public synchronized void execute(Runnable task) {
         if (threads < mostThreads) {
-            THREADS.execute(() -> work(task));
+            SPARE.execute(() -> work(task));
             threads++;
         } else if (waiting.size() < mostWaiting) {
             waiting.add(task);

@@ -31,6 +31,7 @@ public final class Request {
 
     private final HttpRequest head;
     private Executor thread;
+    private @Nullable Party party;
     private String route = "";
     private int weight = 1;
     private Work work = Work.OTHER;
@@ -95,6 +96,11 @@ public final class Request {
     /// pass through anyway. For a large or costly one it is a thread of the caller's party.
     public Executor thread() {
         return thread;
+    }
+
+    /// Where to do what may block. The caller's party has a few such threads for each route.
+    public Executor blockingThreads() {
+        return party == null ? PartyThreads.SPARE : party.blockingThreadsAt(route);
     }
 
     public String method() {
@@ -247,6 +253,10 @@ public final class Request {
 
     String route() {
         return route;
+    }
+
+    void setParty(Party charged) {
+        party = charged;
     }
 
     void setThread(Executor other) {

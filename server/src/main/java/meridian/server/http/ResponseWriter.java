@@ -178,7 +178,7 @@ final class ResponseWriter {
         else if (!slot.manner.headOnly) HttpUtil.setTransferEncodingChunked(head, true);
         channel.write(withHeaders(head, response, slot.manner));
         boolean isWanted = !slot.manner.headOnly && channel.isActive();
-        Thread.ofVirtual().name("http-stream").start(() -> runStream(slot, body, isWanted));
+        PartyThreads.SPARE.execute(() -> runStream(slot, body, isWanted));
     }
 
     /// A body that nobody wants runs too, until its first write, so that it lets go of what it holds.

@@ -35,7 +35,7 @@ public final class Routes {
         /// A handler that may block or take long, and so gets a thread of its own. It counts as [#costly].
         static Handler blocking(Function<Request, Response> answer) {
             return costly(
-                    request -> CompletableFuture.supplyAsync(() -> answer.apply(request), Thread::startVirtualThread));
+                    request -> CompletableFuture.supplyAsync(() -> answer.apply(request), request.blockingThreads()));
         }
 
         /// A handler whose work or answer can be far larger than its request. Each party has only a few such calls of

@@ -13,7 +13,7 @@ public final class Chore implements AutoCloseable {
     private final Thread thread;
 
     public Chore(String name, Step step) {
-        thread = Thread.ofVirtual().name(name).start(() -> {
+        thread = Thread.ofPlatform().daemon().name(name).start(() -> {
             try {
                 while (true) Thread.sleep(step.run());
             } catch (InterruptedException _) {

@@ -1,0 +1,70 @@
+package meridian.server.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import meridian.server.http.Routes.Handler;
+import meridian.server.process.Resources;
+import meridian.transport.FreePorts;
+import meridian.transport.io.IoThreads;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/// A server that has just started meets many calls at once, which are the first to use its classes.
+class ColdBurstTest {
+    private static final CompletableFuture<Integer> WHAT_THE_CLASS_NEEDS = new CompletableFuture<>();
+
+    private static final class Unused {
+        static final int STATUS = WHAT_THE_CLASS_NEEDS.join();
+    }
+
+    @AutoClose
+    private final Resources resources = new Resources();
+
+    @Test
+    void callsThatWaitForAClassLeaveAThreadForTheOneThatItWaitsFor() throws Exception {
+        int burst = Runtime.getRuntime().availableProcessors();
+        var arrived = new CountDownLatch(burst);
+        var routes = new Routes(Map.of(Token.of("good"), "B01"));
+        for (int i = 0; i < burst; i++) {
+            routes.get("/first/" + i, Handler.blocking(_ -> {
+                arrived.countDown();
+                return Response.text(Unused.STATUS, "text/plain", "");
+            }));
+        }
+        routes.get(
+                "/awaited",
+                Handler.blocking(_ -> Response.stream("text/plain", _ -> WHAT_THE_CLASS_NEEDS.complete(200))));
+        HttpServer server = serve(routes, burst + 1);
+
+        var calls = new ArrayList<Wire>();
+        try {
+            for (int i = 0; i < burst; i++) calls.add(get(server, "/first/" + i));
+            assertTrue(arrived.await(30, TimeUnit.SECONDS));
+            calls.add(get(server, "/awaited"));
+
+            for (Wire call : calls) assertEquals(200, call.answer().status());
+        } finally {
+            WHAT_THE_CLASS_NEEDS.complete(500);
+        }
+    }
+
+    private HttpServer serve(Routes routes, int connections) {
+        var limits = new HttpLimits(1 << 20, 1 << 30, 8 * connections, Duration.ofMinutes(1), Duration.ofMinutes(1));
+        var threads = resources.add(new IoThreads("http", 1));
+        return resources.add(
+                new HttpServer(threads, new HttpSettings(FreePorts.next(), null), limits, routes, Long.MAX_VALUE));
+    }
+
+    private Wire get(HttpServer server, String path) throws Exception {
+        Wire wire = resources.add(new Wire(server));
+        wire.send(Wire.head("GET " + path, "good", 0));
+        return wire;
+    }
+}
