@@ -32,7 +32,7 @@ public final class AccountTable {
         this.directory = new LeafDirectory(tree::onRollBack);
         for (int leaf = 0; leaf < tree.size(); leaf++) {
             long firstKey = AccountLeaf.firstKey(tree.page(leaf), tree.offset(leaf));
-            directory.add(firstKey, leaf);
+            directory.addForGood(firstKey, leaf);
             if (hasNoGap(leaf)) runs.add(firstKey, leaf);
             int bank = AccountId.bankOf(firstKey);
             if (bank >= counts.length) counts = Arrays.copyOf(counts, bank + 1);

@@ -8,21 +8,29 @@ import meridian.protocol.operation.AccountId;
 /// For each bank, its longest row of neighbouring leaves in which every number is an account. No account can be opened
 /// in such a leaf, so it never splits, and the place of each of its accounts follows from the number for good.
 final class DenseRuns {
-    private record Run(long firstKey, int firstLeaf, int leaves) {}
+    private static final class Run {
+        final long firstKey;
+        final int firstLeaf;
+        int leaves;
 
-    private static final Run NONE = new Run(0, 0, 0);
+        Run(long firstKey, int firstLeaf) {
+            this.firstKey = firstKey;
+            this.firstLeaf = firstLeaf;
+        }
+    }
+
+    private static final Run NONE = new Run(0, 0);
 
     private Run[] longest = new Run[0];
-    private Run current = NONE;
+    private Run current = new Run(0, 0);
 
     /// Call for each leaf that has no gap, in the order of the tree.
     void add(long firstKey, int leaf) {
         boolean continues = leaf == current.firstLeaf + current.leaves
                 && firstKey == current.firstKey + (long) current.leaves * CAPACITY
                 && AccountId.bankOf(firstKey) == AccountId.bankOf(current.firstKey);
-        current = continues
-                ? new Run(current.firstKey, current.firstLeaf, current.leaves + 1)
-                : new Run(firstKey, leaf, 1);
+        if (!continues) current = new Run(firstKey, leaf);
+        current.leaves++;
         int bank = AccountId.bankOf(firstKey);
         while (longest.length <= bank) {
             longest = Arrays.copyOf(longest, longest.length + 1);

@@ -93,10 +93,22 @@ final class LeafDirectory {
         return found;
     }
 
-    /// Splits each full node on its way down, so the one above always has room.
     void add(long firstKey, int leaf) {
-        // Loading adds in ascending order, and then leaves its nodes full.
         boolean isHighest = firstKey > highestKey;
+        Node node = makeRoomFor(firstKey, isHighest);
+        insert(node, node.floor(firstKey, isHighest) + 1, firstKey, leaf);
+    }
+
+    /// Like [#add], where nothing will be taken back. Millions of inverses would be fresh memory to touch.
+    void addForGood(long firstKey, int leaf) {
+        boolean isHighest = firstKey > highestKey;
+        Node node = makeRoomFor(firstKey, isHighest);
+        node.insert(node.floor(firstKey, isHighest) + 1, firstKey, leaf);
+    }
+
+    /// Splits each full node on its way down, so the one above always has room. Returns the lowest.
+    private Node makeRoomFor(long firstKey, boolean isHighest) {
+        // Loading adds in ascending order, and then leaves its nodes full.
         int kept = isHighest ? FANOUT - 1 : FANOUT / 2;
         highestKey = Math.max(highestKey, firstKey);
         if (nodes.get(root).size == FANOUT) addLevel();
@@ -109,7 +121,7 @@ final class LeafDirectory {
             }
             node = nodes.get(node.values[position]);
         }
-        insert(node, node.floor(firstKey, isHighest) + 1, firstKey, leaf);
+        return node;
     }
 
     private void insert(Node node, int position, long key, int value) {
