@@ -32,6 +32,14 @@ credits are the ones that most need it. So a return is paid at once, and its mes
 **Where a message waits.** At first it was in both gateways' memory, which covers the loss of one. But two banks often share a process, and a plain restart lost the messages of paid returns.
 Both now keep a file for each, and the sender syncs it before it answers. The index of credits was no place for them, since it has no log and is dropped on any damage.
 
+**A bank that does not listen.** A pacs.009 needs the payee's gateway, which names the account. If all 1,000 banks listened, each would pay for an index and two frames a second to each standby.
+So the payer knocks through a member, to which every writer is connected anyway. The woken gateway stops after ten minutes and deletes its index, or one bank could wake all for good.
+
+**A cover has its announcement's UETR.** If the cover took another id, it and a plain pacs.008 could both be paid, as the model shows. So the announcement's cancel takes the other id.
+
+**A `TxId` beside a UETR.** A pointer on the ledger would double such a payment's operations, so the payer's gateway only notes the pair. That serves a pacs.028, which can say that it does not know.
+A pacs.004 must not use it: a resend at a gateway without the note would reject a return that was paid.
+
 **Wrong guesses.**
 - A return's id came from the name that it gave its payment, so one `RtrId` paid twice, by UETR and by place. It now comes from the credit that is found.
 - The payee's reason was masked by the end of the seal's hash, which needs the message. A pacs.028 has only the id, so it could not have given the reason. The mask now comes from the bank's secret, and travels in the voucher.

@@ -245,9 +245,43 @@ def search_returns(without: str) -> tuple[bool, str]:
     return all(holds for holds, _ in results), "; with no RtrId, ".join(said for _, said in results)
 
 
+class Cover(NamedTuple):
+    """One UETR on an announcement (COVE), its cover and a plain pacs.008. Each id holds the first to use it."""
+    uetr: str = ""
+    aside: str = ""
+    sent: frozenset[str] = frozenset()  # after a look that found their ids unused
+
+
+COVER_WEAKENINGS = {
+    "announcement": "an announcement is rejected under its UETR",
+    "cover": "the cover, and not the announcement, takes the other id",
+}
+
+
+def search_covers(without: str) -> tuple[bool, str]:
+    set_aside = {"": "announcement", "cover": "cover"}.get(without)
+
+    def cover_steps(state: Cover) -> Iterator[Cover]:
+        for kind in ("announcement", "cover", "plain"):
+            if not state.uetr:
+                yield state._replace(sent=state.sent | {kind})
+            if kind in state.sent and kind == set_aside:
+                yield state._replace(aside=kind)
+            elif kind in state.sent:
+                yield state._replace(uetr=state.uetr or kind)
+
+    def cover_flaw(state: Cover) -> str | None:
+        if state.uetr == "announcement" and set_aside != "cover":
+            return "the cover can never be paid"
+        return "a UETR pays twice" if {state.uetr, state.aside} == {"cover", "plain"} else None
+
+    return explore(Cover(), cover_steps, cover_flaw, lambda state: (state.uetr, state.aside) == ("cover", "announcement"))
+
+
 def main() -> int:
     is_sound = True
-    for title, run, weakenings in (("messages", search, WEAKENINGS), ("returns", search_returns, RETURN_WEAKENINGS)):
+    for title, run, weakenings in (("messages", search, WEAKENINGS), ("returns", search_returns, RETURN_WEAKENINGS),
+                                   ("covers", search_covers, COVER_WEAKENINGS)):
         holds, said = run("")
         print(f"{title}: {said}", flush=True)
         is_sound &= holds

@@ -21,5 +21,12 @@ public interface FateStore {
 
     void write(Map<UUID, List<Fate>> fates, Position position);
 
+    /// Of the bank's own payments with this `Identity.alias`. Any of them may be forgotten.
+    default List<UUID> uetrsOf(UUID alias) {
+        return List.of();
+    }
+
+    default void writeUetrs(UUID alias, List<UUID> uetrs) {}
+
     void clear();
 }

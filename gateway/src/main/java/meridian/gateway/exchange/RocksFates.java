@@ -91,6 +91,26 @@ final class RocksFates implements FateStore, AutoCloseable {
     }
 
     @Override
+    public List<UUID> uetrsOf(UUID alias) {
+        return read(aliasKeyOf(alias), in -> in.list(in.remaining(), Ticket::readId), List.of());
+    }
+
+    @Override
+    public void writeUetrs(UUID alias, List<UUID> uetrs) {
+        var _ = access(open -> {
+            open.put(
+                    unlogged,
+                    aliasKeyOf(alias),
+                    new Writer().list(uetrs, Ticket::writeId).toBytes());
+            return uetrs;
+        });
+    }
+
+    private static byte[] aliasKeyOf(UUID alias) {
+        return Ticket.writeId(new Writer().u8(1), alias).toBytes();
+    }
+
+    @Override
     public void clear() {
         if (db != null) db.close();
         db = null;

@@ -83,7 +83,7 @@ final class Attempt {
     CompletableFuture<List<Settlement>> askAndSettle(Asking asking) {
         List<Integer> writing = where(this::writes);
         CompletableFuture<Void> looking = conclude(where(i -> !writes(i)));
-        return ledger.knownAmong(writing, i -> decider.idsOf(instructions.get(i).identity()))
+        return ledger.knownAmong(writing, i -> decider.idsOf(instructions.get(i)))
                 .thenCompose(known -> lookOrFail(known, LedgerCalls.ANY_HEIGHT))
                 .thenCompose(_ -> CompletableFuture.allOf(writing.stream()
                         .filter(this::isUnanswered)
@@ -157,7 +157,7 @@ final class Attempt {
             var write = (Decision.Write) decisions[i];
             Seal seal = keys.seal(write.content());
             Set<UUID> known = weighed.getOrDefault(i, Set.of());
-            for (UUID id : decider.idsOf(instructions.get(i).identity())) {
+            for (UUID id : decider.idsOf(instructions.get(i))) {
                 if (!id.equals(write.id()) && !known.contains(id)) rivals.add(new Rival(salts.size(), id));
             }
             salts.add(seal.salt());
@@ -208,9 +208,8 @@ final class Attempt {
     ///
     /// @param skipped 1 to leave out a transaction's own id, which submitting it will try
     private CompletableFuture<Void> look(List<Integer> some, int skipped, long minHeight) {
-        List<List<UUID>> ids = some.stream()
-                .map(i -> decider.idsOf(instructions.get(i).identity()))
-                .toList();
+        List<List<UUID>> ids =
+                some.stream().map(i -> decider.idsOf(instructions.get(i))).toList();
         List<UUID> asked =
                 ids.stream().flatMap(each -> each.stream().skip(skipped)).toList();
         return ledger.usedAmong(asked, minHeight).thenCompose(used -> {

@@ -53,7 +53,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     public Decision decide(Instruction sent, Map<UUID, Stored> stored, SaltKeys keys) {
         Identity identity = sent.identity();
         Set<UUID> kindred = Set.copyOf(kindredIds(identity));
-        List<Stored> found = idsOf(identity).stream()
+        List<Stored> found = idsOf(sent).stream()
                 .map(id -> stored.get(followed(id, stored)))
                 .filter(each -> each != null && (!kindred.contains(each.id()) || hasPaidAsMuch(each, sent)))
                 .toList();
@@ -72,7 +72,21 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     /// Its own first, and then every other under which this bank may have settled it.
-    public List<UUID> idsOf(Identity identity) {
+    public List<UUID> idsOf(Instruction sent) {
+        UUID aside = announcementId(sent);
+        List<UUID> ids = idsOf(sent.identity());
+        return aside == null
+                ? ids
+                : Stream.concat(Stream.of(aside), ids.stream()).toList();
+    }
+
+    private @Nullable UUID announcementId(Instruction sent) {
+        return sent.obstacle() == Obstacle.SETTLED_ELSEWHERE && payers.hasSwitched()
+                ? sent.identity().announcementId()
+                : null;
+    }
+
+    private List<UUID> idsOf(Identity identity) {
         if (identity.uetr() != null)
             return Stream.concat(Stream.of(identity.uetr()), kindredIds(identity).stream())
                     .toList();
@@ -109,7 +123,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         Hash content = payers.hasSwitched() ? sent.content() : sent.formerContent();
         why = payers.hasSwitched() && sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
         if (why == null) return new Decision.Pay(id, content, sent);
-        return rejecting.rejects(why) ? new Decision.Reject(id, content, why) : new Decision.Wait(id, why);
+        return rejecting.rejects(why)
+                ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
+                : new Decision.Wait(id, why);
     }
 
     /// Null if this bank alone settles it, and no earlier release can have paid it in a way that it would miss.

@@ -60,6 +60,11 @@ public record Identity(
         return Ids.ofTransaction(agentNames(founders).getFirst(), transactionId(), dayText());
     }
 
+    /// The id of its rejection if a cover moves its money, since that has the same UETR. Null with no UETR.
+    public @Nullable UUID announcementId() {
+        return uetr == null ? null : Ids.ofAnnouncement(uetr);
+    }
+
     /// What releases up to 3.0.0 gave it.
     UUID formerId() {
         return uetr != null ? uetr : Ids.derived(identifiers, place);
@@ -83,6 +88,11 @@ public record Identity(
             for (String name : names) ids.add(Ids.ofTransaction(name, transactionId, day));
         }
         return hasUetr() ? ids : ids.subList(1, ids.size());
+    }
+
+    /// The id by which a message quotes it that leaves its UETR out. Null unless it has both that and a `TxId`.
+    public @Nullable UUID alias(Roster founders) {
+        return uetr == null || transactionId().isEmpty() ? null : withoutUetr().id(founders);
     }
 
     /// As it was before a system on its way gave it one.

@@ -28,6 +28,11 @@ final class Ids {
         return derived(Hash.at(Sha256.digest().digest(out.u32(place).toBytes()), 0));
     }
 
+    /// Under which a transaction is rejected that only announces a cover.
+    static UUID ofAnnouncement(UUID uetr) {
+        return derived(Sha256.of("announcement-id/1", out -> out.text(uetr.toString())));
+    }
+
     /// The id of a return. It has a name or a message's id, and the other is empty.
     static UUID ofReturn(String original, String name, String messageId) {
         return derived(

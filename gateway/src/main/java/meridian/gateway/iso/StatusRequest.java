@@ -20,6 +20,8 @@ public record StatusRequest(
         Original original, Agent asked, @Nullable BigDecimal amount) {
     /// Pending: this bank has not used the id. The payment may be under way, or may never have been sent.
     private static final String NOT_SETTLED = "not_settled";
+    /// Pending: likewise, or it has a UETR that the request leaves out, and may be paid.
+    private static final String UNKNOWN_WITHOUT_UETR = "unknown_without_uetr";
     /// Pending: the id has been used for another amount than the one that is quoted.
     private static final String OTHER_AMOUNT = "other_amount";
 
@@ -66,6 +68,12 @@ public record StatusRequest(
                 original.idOfReturn("", original.messageId(), founders));
     }
 
+    /// Whether the payment may have a UETR, and so another id than those that are quoted.
+    public boolean mayLackUetr() {
+        return original.references().uetr().isEmpty()
+                && original.placeInLedger().isEmpty();
+    }
+
     /// By what this bank's id holds.
     public Pacs002.Entry answer(Stored stored, SaltKeys keys, Genesis genesis) {
         Answer outcome = stored.outcome();
@@ -90,7 +98,7 @@ public record StatusRequest(
     }
 
     public Pacs002.Entry unsettled(@Nullable UUID id) {
-        return entry(id, Verdict.pending(NOT_SETTLED), new Original.Place(0, 0));
+        return entry(id, Verdict.pending(mayLackUetr() ? UNKNOWN_WITHOUT_UETR : NOT_SETTLED), new Original.Place(0, 0));
     }
 
     public Pacs002.Entry ambiguous(UUID id) {

@@ -159,7 +159,10 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
             boolean isItsId = returned != null
                     ? id.equals(returned.id()) || (isPaid(receipt) && !returned.showsItsId())
                     : isPaid(receipt) ? identity.mayHave(id) : id.equals(identity.id(genesis.roster()));
-            require(isItsId, "the receipt is of another id than the message's");
+            boolean isAnnouncement = !isPaid(receipt)
+                    && payments.getFirst().transaction().route().settlesElsewhere()
+                    && id.equals(identity.announcementId());
+            require(isItsId || (isAnnouncement && returned == null), "the receipt is of another id than the message's");
             return payments.getFirst();
         } catch (Invalid refusal) {
             throw new MalformedException("its message cannot be read: " + refusal.explanation());

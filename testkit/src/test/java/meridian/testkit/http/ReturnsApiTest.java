@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.json.Json;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -304,7 +306,8 @@ class ReturnsApiTest extends MessagesOverHttp {
                 + tag("OrgnlTxRef", tag("IntrBkSttlmDt", "2027-01-05") + agent("DbtrAgt", "B01"));
 
         assertEquals(
-                "ACSC, ACSC, PDNG not_settled", send("B01", pacs028(byName, byPlace, byName.replace("-05", "-04"))));
+                "ACSC, ACSC, PDNG unknown_without_uetr",
+                send("B01", pacs028(byName, byPlace, byName.replace("-05", "-04"))));
         assertEquals("PDNG not_settled", send("B03", pacs028(byPlace)));
         assertEquals("RJCT NOOR", send("B03", pacs004("M", part("a", byPlace, "1"))));
         assertEquals("RJCT NOOR", send("B02", pacs004("M", part("z", tag("OrgnlClrSysRef", "99999999/0"), "1"))));
@@ -437,6 +440,96 @@ class ReturnsApiTest extends MessagesOverHttp {
                     send(from, foreign.replace(id.toString(), randomUUID().toString())));
         }
         assertEquals("992.00", balance("B03-8"));
+    }
+
+    @Test
+    void aRejectedAnnouncementLeavesItsUetrToItsCover() throws Exception {
+        for (String route : List.of("/v1/messages", "/v1/pacs.008")) {
+            UUID id = randomUUID();
+            String direct = pacs008("M", transaction(id, "B03-13", "B02-13", "8"));
+            String announcement = direct.replace("CLRG", "COVE");
+            assertEquals(
+                    List.of("RJCT AG03"),
+                    statusesWithReasons(post("B03", route, announcement).text()));
+
+            assertEquals("ACSC", send("B03", pacs009(id, "B03-13")));
+            assertEquals("ACSC", send("B03", pacs009(id, "B03-13")));
+            assertEquals("RJCT AG03", send("B03", announcement));
+            assertTrue(report("B03", announcement).contains("this id has already applied"));
+            assertEquals("RJCT AM05", send("B03", direct));
+            assertEquals("ACSC", send("B03", pacs028(id)));
+        }
+        assertEquals("984.00", balance("B03-13"));
+    }
+
+    private static String byTxId(String name) {
+        return tag("OrgnlTxId", name) + tag("OrgnlTxRef", tag("IntrBkSttlmDt", "2027-01-05") + agent("DbtrAgt", "B03"));
+    }
+
+    private static String withTxId(String sent, String name) {
+        return sent.replace("<UETR>", tag("TxId", name) + "<UETR>")
+                .replace("</IntrBkSttlmAmt>", "</IntrBkSttlmAmt>" + tag("IntrBkSttlmDt", "2027-01-05"));
+    }
+
+    @Test
+    void aStatusRequestByTxIdNeverDeniesAPaymentThatHadAUetr() throws Exception {
+        String unfunded = withTxId(pacs009(randomUUID(), "B03-14"), "gained").replace(">8<", ">8000<");
+        assertEquals("RJCT AM04", send("B03", unfunded.replaceFirst("<UETR>.*</UETR>", "")));
+        for (String name : List.of("once", "twice", "twice", "gained"))
+            assertEquals("ACSC", send("B03", withTxId(pacs009(randomUUID(), "B03-14"), name)));
+        ledger.stop(GATEWAY);
+        ledger.start(GATEWAY);
+
+        assertEquals(
+                "ACSC, PDNG ambiguous_original, PDNG ambiguous_original",
+                send("B03", pacs028(byTxId("once"), byTxId("twice"), byTxId("gained"))));
+        wipeTheGateway();
+        assertEquals("PDNG unknown_without_uetr", send("B03", pacs028(byTxId("once"))));
+    }
+
+    @Test
+    @KnownBug("RJCT NOOR")
+    void aPaymentThatHadAUetrIsReturnedByItsTxId() throws Exception {
+        assertEquals("ACSC", send("B03", withTxId(pacs009(randomUUID(), "B03-15"), "T15")));
+        String status = send("B02", pacs004("M", part("R", byTxId("T15"), "1")));
+        ExpectedFailure.promise(() -> assertEquals("ACSC", status));
+    }
+
+    @Test
+    @KnownBug("RJCT AM04")
+    void aGatewayThatDidNotSendItKnowsThatARejectedTxIdWasPaidUnderAUetr() throws Exception {
+        String sent = withTxId(pacs009(randomUUID(), "B03-17"), "T17");
+        assertEquals("RJCT AM04", send("B03", sent.replace(">8<", ">8000<").replaceFirst("<UETR>.*</UETR>", "")));
+        assertEquals("ACSC", send("B03", sent));
+        wipeTheGateway();
+        String status = send("B03", pacs028(byTxId("T17")));
+        ExpectedFailure.promise(() -> assertEquals("PDNG ambiguous_original", status));
+    }
+
+    @Test
+    void ofEqualPartsOfOneMessageOnlyTheOneThatIsPaidSaysSo() throws Exception {
+        UUID id = pay(randomUUID(), "B01-16", "B02-16", "30");
+        String sent = pacs004("M", part("", id, "10"), part("", id, "10"), part("R", id, "1"), part("R", id, "1"));
+        for (int i = 0; i < 2; i++) assertEquals("ACSC, RJCT AM05, ACSC, RJCT AM05", send("B02", sent));
+        assertEquals("981.00", balance("B01-16"));
+    }
+
+    @Test
+    @KnownBug("RJCT NOOR")
+    void aPostedHoldIsReturned() throws Exception {
+        UUID id = randomUUID();
+        String hold = "{'kind':'hold','id':'%s','from':'B01-18','to':'B02-18','amount':'1','expires_ms':%d}"
+                .formatted(id, System.currentTimeMillis() + 600_000);
+        String posting = "{'kind':'post_hold','id':'%s','from':'B01-18','to':'B02-18','hold':'%s','amount':'1'}"
+                .formatted(randomUUID(), id);
+        assertEquals(
+                "applied",
+                post("B01", "/v1/operations", hold.replace('\'', '"')).field("status"));
+        assertEquals(
+                "applied",
+                post("B02", "/v1/operations", posting.replace('\'', '"')).field("status"));
+        String status = send("B02", pacs004("M", part("R", id, "1")));
+        ExpectedFailure.promise(() -> assertEquals("ACSC", status));
     }
 
     @Test
