@@ -268,6 +268,17 @@ then vouch for a liar's time for good, and ledger time never comes back.
 The cures for proofs leave a gap too, by our reading: a header stays unproved if its holder never gets the signed proposal below it, or gets
 that from another member before the header.
 
+## With more than 64 banks
+
+A long roster alone misses the members' paths, since they count subscribers. Running 66 whole gateways made a seed about six times as slow,
+so the added banks only subscribe. Counters in ten such seeds showed late COMMITs and holdings by changes in all nine plots,
+withheld voted OUTCOMEs in six, and patient polls in the four that read feeds.
+
+Of the first 350 seeds of `participants`, 1000010144 and 1000010259 failed, and no other plot did. In the first, two of six governors had lost their vote
+0.1 s before two disks were lost, so no block log had those blocks. A plan needs two thirds of the stored roster, which is all that a verifier can
+check, and of the last one too. It rightly refused, but "4 of the 5 needed" did not tell four governors whom to ask. It now names the
+missing banks, and the simulated operators call on former governors only when so told. `CeremonyTest` has the case, with six banks.
+
 ## Found by fuzzing
 
 | Input | Was | Now |

@@ -17,6 +17,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
@@ -59,7 +60,16 @@ public final class Reports {
         int needed = Approval.needed(roster);
         require(reports.stream().map(Report::bank).distinct().count() == reports.size(), "a bank reports twice");
         long counted = ofGovernors(reports, roster).count();
-        require(counted >= needed, "too few reports: " + counted + " of the " + needed + " needed");
+        List<String> missing = roster.governors().stream()
+                .filter(bank -> !bank.suspended())
+                .map(Bank::name)
+                .filter(bank -> reports.stream().map(Report::bank).noneMatch(bank::equals))
+                .toList();
+        require(
+                counted >= needed,
+                "too few reports: " + counted + " of the " + needed
+                        + " needed. These banks count as governors, and have" + " not reported: "
+                        + String.join(", ", missing));
         return reports;
     }
 

@@ -68,6 +68,31 @@ class CeremonyTest {
     }
 
     @Test
+    void banksThatLostTheirVoteInTheLastBlocksAreNamedAndCompleteTheCeremony() {
+        Consortium six = Simulation.withSeed(1).banks(6).start();
+        six.runFor(ofSeconds(1));
+        six.nodes().forEach(node -> node.holdUp("storage", ofSeconds(5)));
+        for (String bank : List.of("B05", "B06")) {
+            Plots.enact(
+                    six,
+                    six.leader(),
+                    new Change.SetClass(bank, false),
+                    six.roster().governors());
+            six.await("a participant", () -> !six.roster().requireBank(bank).governs());
+        }
+        six.runFor(ofMillis(100));
+        six.hosts().forEach(Host::cutPower);
+        six.voters().subList(0, 2).forEach(SimNode::wipe);
+        var ceremony = new Ceremony(six, six.newDice());
+
+        assertTrue(ceremony.hold());
+
+        assertEquals(6, ceremony.plan().reports().size());
+        assertEquals(4, six.roster().governors().size());
+        assertServes(six);
+    }
+
+    @Test
     void aSwapWhoseHandoverOnlyTheSigningRecordsHeldIsKept() {
         consortium.runFor(ofSeconds(1));
         consortium.nodes().forEach(node -> node.holdUp("storage", ofSeconds(5)));

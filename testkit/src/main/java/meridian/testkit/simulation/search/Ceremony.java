@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.chain.Block;
 import meridian.protocol.crypto.Signable;
@@ -26,7 +27,6 @@ import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Salvage;
-import meridian.replica.restart.StoppedReplica;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
@@ -47,6 +47,7 @@ public final class Ceremony {
     private final long nowMillis;
     private final Set<Commit> presented = new HashSet<>();
     private final Set<Integer> volunteers = new HashSet<>();
+    private final List<Bank> formerGovernors = new ArrayList<>();
     private UnaryOperator<Report> retold = UnaryOperator.identity();
     private @Nullable Owed owed;
     private @Nullable Plan lastPlan;
@@ -83,10 +84,7 @@ public final class Ceremony {
     /// drops a block that only a lost member had signed, since the checker cannot take a block back. Nor can it if
     /// old blocks went with the disks, since a gateway may need them to open.
     public boolean hold() {
-        // Other participants stay silent, and their gateways go on running.
-        consortium.banks().stream()
-                .filter(bank -> takesPart(bank.index()))
-                .forEach(bank -> bank.gateways().forEach(Host::kill));
+        stopGateways();
         List<Report.Signed> reports = new ArrayList<>();
         for (Bank bank : roster.banks()) {
             if (!takesPart(bank.index())) continue;
@@ -102,7 +100,7 @@ public final class Ceremony {
                 .max(Comparator.comparingLong(Ceremony::newestBlock))
                 .orElseThrow();
         boolean lostHistory = consortium.firstMissingBlock() <= newestBlock(planner);
-        List<Block> played = planner.whileStopped(stopped -> plan(stopped, reports));
+        List<Block> played = planner.whileStopped(stopped -> plan(new Rehearsal(stopped, nowMillis), reports));
         Plan plan = plan();
         boolean keepsAll = owed == null || owed.judge(plan, played, presented);
         CERTIFIED_IS_TRUE.require(
@@ -149,14 +147,35 @@ public final class Ceremony {
     }
 
     /// Returns the blocks that the plan adds to this node's chain.
-    private List<Block> plan(StoppedReplica node, List<Report.Signed> reports) {
-        var rehearsal = new Rehearsal(node, nowMillis);
+    private List<Block> plan(Rehearsal rehearsal, List<Report.Signed> reports) {
         try {
             lastPlan = rehearsal.plan(reports, List.of());
         } catch (MalformedException refusal) {
+            if (recallFormerGovernors(rehearsal.roster(), refusal, reports)) return plan(rehearsal, reports);
             throw PROGRESS.broken("the banks can make no plan: " + refusal.getMessage());
         }
         return rehearsal.played();
+    }
+
+    /// A bank that lost its vote above the planner's stored blocks takes part once the refusal names it.
+    private boolean recallFormerGovernors(Roster stored, MalformedException refusal, List<Report.Signed> reports) {
+        String why = String.valueOf(refusal.getMessage());
+        if (!formerGovernors.isEmpty() || !why.startsWith("too few reports")) return false;
+        for (Bank former : stored.governors()) {
+            if (!takesPart(former.index()) && why.contains(former.name()))
+                formerGovernors.add(roster.bank(former.index()));
+        }
+        formerGovernors.forEach(bank -> volunteers.add(bank.index()));
+        stopGateways();
+        formerGovernors.forEach(bank -> reports.add(report(bank)));
+        return !formerGovernors.isEmpty();
+    }
+
+    /// Other participants stay silent, and their gateways go on running.
+    private void stopGateways() {
+        consortium.banks().stream()
+                .filter(bank -> takesPart(bank.index()))
+                .forEach(bank -> bank.gateways().forEach(Host::kill));
     }
 
     private boolean replacesOne(Block block) {
@@ -205,7 +224,7 @@ public final class Ceremony {
 
     /// Returns the blocks that the restart adds to this node's chain.
     private List<Block> finish(SimNode node, Plan plan) {
-        var approvals = roster.governors().stream()
+        var approvals = Stream.concat(roster.governors().stream(), formerGovernors.stream())
                 .filter(bank -> !bank.suspended())
                 .map(bank -> approval(plan.order(), bank))
                 .toList();
