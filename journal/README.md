@@ -7,6 +7,8 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 
 - [ordering-queue](ordering-queue.md): Proposals first, a lock on every third block, and why the accounts' root stays.
 - [dark-site](dark-site.md): A dark site costs one view change.
+- [no-leaders-word](no-leaders-word.md): No deadline or skip rests on one member's word.
+- [bare-quorum](bare-quorum.md): The wait while a site is dark.
 - [two-trips](two-trips.md): A study of certifying a batch on arrival, with no leader.
 - [ordering-protocol](ordering-protocol.md): The voting protocol and its view change.
 - [model](model.md): What checking the voting rules in a model found.
@@ -95,6 +97,11 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [old-gateway](old-gateway.md): The filter of ids grows beyond the heap, and is saved.
 - [id-horizon](id-horizon.md): Only an id that carries its time is ever forgotten, and it is then refused.
 - [national-on-machines](national-on-machines.md): The national deployment on separate machines, bottleneck by bottleneck.
+- [frames-of-small-banks](frames-of-small-banks.md): A small bank's frames, and what lateness does to them.
+- [member-roofline](member-roofline.md): Where a member's CPU goes.
+- [calm-wait](calm-wait.md): What is left of the wait on the reference deployment.
+- [execution-of-many-banks](execution-of-many-banks.md): The execution thread with a thousand banks.
+- [message-speed](message-speed.md): What a payment by message costs its two gateways.
 - [keys-in-a-device](keys-in-a-device.md): What a failing PKCS#11 device may stop, and what a sound one costs.
 - [days-by-the-clock](days-by-the-clock.md): A close and a date that no time zone data can split.
 - [all-banks-queues](all-banks-queues.md): One bound for all banks' queues.
