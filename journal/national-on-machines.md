@@ -13,6 +13,7 @@ After the first runs, and the changes that they led to:
 
 4. Do fewer frames, one witness for a process and the new turns close the gap between 30 banks and 1,000? Does a member rejoin?
 5. Which of the batch's tick, the block's interval and the accounts' root is worth shortening on the reference deployment?
+6. What are the figures of the whole national deployment, and of the reference one in turn with 3.0.0, through an upgrade and with messages?
 
 ## The machines
 
