@@ -82,6 +82,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [returns](returns.md): Returns that never exceed their payment, by claims on the ledger.
 - [entry-times-and-interfaces](entry-times-and-interfaces.md): A proven time on every entry, and messages from every interface.
 - [hosting-banks](hosting-banks.md): Hundreds of banks in one gateway process.
+- [small-bank-cost](small-bank-cost.md): What a small bank's batch costs its gateway process.
 - [feeds-by-bank](feeds-by-bank.md): Feeds for a thousand banks.
 - [routing-by-qualifiers](routing-by-qualifiers.md): Which customer a message means.
 - [answers-by-the-call](answers-by-the-call.md): `replayed` and `refused` speak of the call. It supersedes that part of true-answers.

@@ -67,6 +67,12 @@ A member counted 1,900 polls a second for 1,000 pages. Among over 64 banks a fee
 
 Not built: slower pings on idle lanes of a paying bank (7% of its packets by arithmetic, for a new frame), and one poll for all banks of a process.
 
+An idle gateway in a group of over eight signs on a tick of about an eighth of its quickest wait, at most 12 ms, so that neighbours share packets. Its gain has not been timed by itself.
+
+Beside one bank with 50,000/s, 200 small ones with 3,200/s had a median of 8.9 ms and a p99 of 34, against 7.7 and 23 alone. The large bank had 12.7 and 48. That was one run each, with four members on 16 cores. A run with a flood did not end within its 100 s, and gave no figure.
+
+`up --banks 1000` with its 54 nodes served after 44 s on 32 cores, in 25 GB (one run).
+
 ## What is left
 
 The profile is flat: the kernel and TLS take about 40% with own connections, assembling certificates 7%, and ticks 4%. Taking a neighbour's finished certificate would save about 3%.
