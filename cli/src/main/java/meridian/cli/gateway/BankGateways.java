@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
@@ -18,6 +20,8 @@ import meridian.cli.consortium.OwnPorts;
 import meridian.client.ClientSettings;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
+import meridian.gateway.iso.IsoSettings;
+import meridian.gateway.liquidity.AccountFloor;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
@@ -27,6 +31,7 @@ import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderStore;
 import meridian.transport.process.SecretFiles;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One bank's writer and spares, as a cluster's folder describes them. Settings are edited as JSON, which keeps their
@@ -96,6 +101,7 @@ record BankGateways(Cluster cluster, String bank) {
         ObjectNode settings = settingsOf(writer).put("name", name).put("data", "data");
         ObjectNode part = partIn(settings).put("spare", true);
         settings.putArray("banks").add(part);
+        dropNeighboursAccounts(settings);
         rebasePaths(settings, Path.of("..", writer.name()));
         ObjectNode http = settings.withObjectProperty("http");
         http.put("listen", new Address(Address.parse(Json.text(http, "listen")).host(), port).toString());
@@ -170,6 +176,14 @@ record BankGateways(Cluster cluster, String bank) {
                 .filter(name -> !taken.contains(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void dropNeighboursAccounts(ObjectNode settings) {
+        Predicate<String> isOwn = Pattern.compile(Pattern.quote(bank) + "-\\d+").asMatchPredicate();
+        if (settings.get(IsoSettings.DEFAULT_ACCOUNTS) instanceof ArrayNode accounts)
+            accounts.removeIf(account -> !isOwn.test(account.asString()));
+        if (settings.get(AccountFloor.FIELD) instanceof ObjectNode floors)
+            floors.retain(floors.propertyNames().stream().filter(isOwn).toList());
     }
 
     private void setSpare(Entry gateway, boolean spare) throws IOException {

@@ -76,6 +76,7 @@ class FailedGatewayTest {
         Path file = process.resolve(Cluster.SETTINGS);
         var settings = Json.parse(Files.readAllBytes(file));
         settings.path("banks").path(0).asObject().put("gateways", count);
+        settings.asObject().putObject("floors").put("B01-1", "1.00").put("B02-1", "1.00");
         Files.write(file, Json.toBytes(settings));
     }
 
