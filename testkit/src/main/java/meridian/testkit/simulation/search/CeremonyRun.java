@@ -18,6 +18,7 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
 import meridian.testkit.simulation.search.Counts.Measure;

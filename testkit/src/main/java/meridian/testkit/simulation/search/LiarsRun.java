@@ -12,6 +12,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Traffic;
+import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
 import meridian.testkit.simulation.search.liar.Cabal;

@@ -14,6 +14,7 @@ import meridian.testkit.invariant.Promise;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
 

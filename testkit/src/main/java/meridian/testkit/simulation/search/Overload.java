@@ -20,6 +20,7 @@ import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.Tuning;
+import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.machine.Costs;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Weather;

@@ -24,6 +24,7 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Traffic;
+import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Counts.Measure;
 

@@ -16,9 +16,9 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
-import meridian.testkit.simulation.search.WideSeeds;
 
 /// A plot in which three or four of seven members give two banks conflicting certificates, at least one of them early.
 /// The liars then vanish, and everyone else loses power before any evidence has passed. What is left on the disks must

@@ -1,7 +1,6 @@
-package meridian.testkit.simulation.search;
+package meridian.testkit.simulation;
 
 import meridian.protocol.roster.Roster;
-import meridian.testkit.simulation.Simulation;
 
 /// The seeds whose plots all have more than [Roster#FEW_BANKS] banks, among which members and gateways are sparing.
 public final class WideSeeds {
@@ -11,7 +10,7 @@ public final class WideSeeds {
     /// So is one in this many below it. No seed that had failed before is among them.
     private static final int EVERY = 29;
 
-    static final int FIRST = 20;
+    public static final int FIRST = 20;
 
     private WideSeeds() {}
 
