@@ -26,11 +26,13 @@ final class Claims {
     private static final int MOST = 100;
     private static final byte TAG = 0x0E;
     private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
-    /// After this long a claim's gateway is taken for lost, and a return that it holds up cancels its id.
+    /// A return that is held up for this long takes the gateways of the claims ahead for lost, and cancels their ids.
     private static final long ABANDONED_MS = 7_000;
+    /// No step of the ledger's clock counts for more, since nobody could resend during an outage.
+    private static final long LONGEST_STEP_MS = 2_000;
 
     /// @param mark see [Return#mark]
-    private record Claim(UUID id, long amount, int mark, long timeMs) {}
+    private record Claim(UUID id, long amount, int mark) {}
 
     private final LedgerCalls ledger;
     private final Return.Credit original;
@@ -44,6 +46,8 @@ final class Claims {
     private final Set<UUID> counted = new HashSet<>();
     private long left;
     private boolean hasPaidTwin;
+    private long waitedMs;
+    private long lookedMs;
 
     Claims(LedgerCalls ledger, Return.Credit original, Return sent, long amount, Supplier<CompletableFuture<?>> pause) {
         this.ledger = ledger;
@@ -92,7 +96,7 @@ final class Claims {
         if (!(stored.operation() instanceof Operation.Cancel cancel)) return null;
         var bytes = ByteBuffer.wrap(cancel.reference().bytes());
         if (bytes.remaining() != BYTES || bytes.get() != TAG) return null;
-        return new Claim(new UUID(bytes.getLong(), bytes.getLong()), bytes.getLong(), bytes.getInt(), stored.timeMs());
+        return new Claim(new UUID(bytes.getLong(), bytes.getLong()), bytes.getLong(), bytes.getInt());
     }
 
     private CompletableFuture<Optional<Obstacle>> awaitTurn() {
@@ -101,13 +105,19 @@ final class Claims {
                     fitsBesideAll() ? unsettled.stream().filter(this::isTwin).toList() : unsettled;
             if (ahead.isEmpty()) return completedFuture(Optional.empty());
             ledger.requireTimeLeft();
+            countWait();
             List<Operation> cancel = ahead.stream()
-                    .filter(claim -> claim.timeMs + ABANDONED_MS < ledger.provenMs())
-                    .limit(1)
+                    .limit(waitedMs > ABANDONED_MS ? 1 : 0)
                     .<Operation>map(claim -> new Operation.Cancel(claim.id))
                     .toList();
             return ledger.certified(cancel).thenCompose(_ -> pause.get()).thenCompose(_ -> awaitTurn());
         }));
+    }
+
+    private void countWait() {
+        long nowMs = Math.max(lookedMs, ledger.provenMs());
+        if (lookedMs > 0) waitedMs += Math.min(nowMs - lookedMs, LONGEST_STEP_MS);
+        lookedMs = nowMs;
     }
 
     private boolean isTwin(Claim claim) {

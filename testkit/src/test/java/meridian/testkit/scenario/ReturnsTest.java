@@ -135,10 +135,7 @@ class ReturnsTest {
         }
     }
 
-    /// The first part is lost before its claim, after it, or after its transfer.
-    @ParameterizedTest
-    @CsvSource({"0, AM09, ''", "1, DS02, ''", "2, '', AM09"})
-    void theSpareKeepsTheLimitWhereverTheWriterIsLost(int batches, String first, String second) {
+    private Part lostAfter(int batches) {
         Offer original = paidTen();
         var signed = new HashSet<Hash>();
         consortium.network().tap((_, message) -> {
@@ -150,6 +147,31 @@ class ReturnsTest {
         consortium.await("its batches", () -> signed.size() == batches);
         consortium.runFor(Duration.ofMillis(1));
         payee.wipe();
+        return lost;
+    }
+
+    @Test
+    void aReturnThatIsResentSoonAfterAnOutageKeepsItsClaim() {
+        Part lost = lostAfter(1);
+        spare.kill();
+        consortium.runFor(Duration.ofSeconds(15));
+        payee.start();
+        consortium.runFor(Duration.ofSeconds(5));
+        var next = new ArrayList<Verdict>();
+        send(payee, new Part(PAYEE, lost.original(), "next", 6), next::add);
+        consortium.runFor(Duration.ofSeconds(4));
+
+        assertEquals(Verdict.PAID, giveBack(payee, lost));
+        consortium.await("the other's answer", () -> !next.isEmpty());
+        assertEquals(List.of(TOO_MUCH), next);
+    }
+
+    /// The first part is lost before its claim, after it, or after its transfer.
+    @ParameterizedTest
+    @CsvSource({"0, AM09, ''", "1, DS02, ''", "2, '', AM09"})
+    void theSpareKeepsTheLimitWhereverTheWriterIsLost(int batches, String first, String second) {
+        Part lost = lostAfter(batches);
+        Offer original = lost.original();
 
         assertEquals(
                 second, giveBack(spare, new Part(PAYEE, original, "next", 6)).code());
