@@ -37,7 +37,13 @@ class DarkSiteTest {
     private static final int CONGESTING_BYTES = 3 << 20;
 
     @ParameterizedTest(name = "{0}, site {1}")
-    @CsvSource({"aaabbbcccddee, a, 1", "aaabbbcccddee, b, 0", "eecccaaabbbdd, a, 1"})
+    @CsvSource({
+        "aaabbbcccddee, a, 1",
+        "aaabbbcccddee, b, 0",
+        "eecccaaabbbdd, a, 1",
+        "bbbaaacccddee, b, 1",
+        "cccaaabbbddee, c, 1"
+    })
     void itCostsOneViewChangeIfItLeadsAndOtherwiseNone(String siteByMember, char dark, int viewChanges) {
         var national = new NationalLoad(siteByMember);
         Consortium consortium = national.consortium;
