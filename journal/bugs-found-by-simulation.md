@@ -279,6 +279,10 @@ Of the first 350 seeds of `participants`, 1000010144 and 1000010259 failed, and 
 check, and of the last one too. It rightly refused, but "4 of the 5 needed" did not tell four governors whom to ask. It now names the
 missing banks, and the simulated operators call on former governors only when so told. `CeremonyTest` has the case, with six banks.
 
+With 66 whole gateways, one seed in about fifty broke `UNKNOWN_ONLY_IF_SO`. A participant's gateway runs through a ceremony, and then doubts its index
+until the new committee vouches for it. A resend in those milliseconds got `unknown` for an outcome that it had given. It now gets `pending`.
+Neither failure needs many banks: the first came of new seeds, and the second of dozens of participants with gateways where a seed had two at most.
+
 ## Found by fuzzing
 
 | Input | Was | Now |

@@ -12,7 +12,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import meridian.client.Await;
+import meridian.client.GatewayState;
+import meridian.client.Status;
 import meridian.protocol.act.Change;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Address;
@@ -23,6 +27,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
 import meridian.testkit.simulation.SimAccount;
+import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
@@ -90,6 +95,38 @@ class CeremonyTest {
         assertEquals(6, ceremony.plan().reports().size());
         assertEquals(4, six.roster().governors().size());
         assertServes(six);
+    }
+
+    @Test
+    void aGatewayThatRunsThroughTheCeremonyNeverCallsAKeptOutcomeUnknown() {
+        Consortium five = Simulation.withSeed(1).banks(5).start();
+        SimBank participant = five.bank(4);
+        Plots.enact(
+                five,
+                five.leader(),
+                new Change.SetClass("B05", false),
+                five.roster().governors());
+        participant.waitFor(Await.COMMIT);
+        Payment paid =
+                five.awaitCertificate(participant.account(0).pay(five.bank(0).account(1), 60));
+        five.runFor(ofSeconds(1));
+        five.nodes().forEach(Host::kill);
+        five.voters().subList(0, 2).forEach(SimNode::wipe);
+        assertTrue(new Ceremony(five, five.newDice()).hold());
+        var gateway = participant.gateway();
+        var onlyTheRestart =
+                five.network().drop(sent -> sent.isTo(gateway) && !sent.carries(ClientMessage.Epochs.class));
+        five.await("news of the restart", () -> gateway.core().status().state() == GatewayState.OPENING);
+
+        var resent = gateway.submit(paid.operation(), null, ofSeconds(5));
+        five.await("an answer", resent::isDone);
+        assertEquals(Status.PENDING, resent.join().status());
+
+        onlyTheRestart.end();
+        five.awaitService();
+        var again = gateway.submit(paid.operation(), null, ofSeconds(5));
+        five.await("the outcome", again::isDone);
+        assertEquals(Status.APPLIED, again.join().status());
     }
 
     @Test

@@ -224,7 +224,8 @@ public final class Writes {
     private boolean lookUp(Submission submission, @Nullable Denial denial) {
         Denial told = denial == null ? null : denialOf(submission, denial);
         if (told != null && !tenure.trustsIndex()) {
-            submission.answerRest(told.status(), told.reason());
+            // An index that waits to be confirmed after a ceremony may hold the outcome, which is then not unknown.
+            submission.answerRest(tenure.chain().isDoubted() ? Status.PENDING : told.status(), told.reason());
             return true;
         }
         try {
