@@ -76,6 +76,11 @@ public final class ExchangeHost implements AutoCloseable {
         return living().exchange;
     }
 
+    private Loop thread() {
+        return THREADS.computeIfAbsent(
+                BEGUN.getAndIncrement() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
+    }
+
     private Life living() {
         if (life == null || life.hasEnded) {
             life = new Life();
@@ -88,7 +93,7 @@ public final class ExchangeHost implements AutoCloseable {
         var isHeard = new AtomicBoolean();
         gateway.post().deliverTo((_, message) -> {
             if (message instanceof PostMessage.Knock && gateway.hasNewForms() && !isHeard.getAndSet(true))
-                Thread.startVirtualThread(this::wake);
+                thread().post(this::wake);
         });
     }
 
@@ -113,8 +118,7 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// One exchange's share of a thread.
     private final class Life implements Loop {
-        final Loop thread = THREADS.computeIfAbsent(
-                BEGUN.getAndIncrement() % MAX_THREADS, number -> new ThreadLoop("messages-" + number));
+        final Loop thread = thread();
         final RocksFates store = new RocksFates(folder);
         final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, spool, keys, translator);
         volatile boolean hasEnded;
