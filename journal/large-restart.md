@@ -25,3 +25,8 @@ Each change ran three times, beside the unchanged build.
 | No vector hashing. We guessed that compiling it kept the loading threads slow | The same | 4.0, 5.4, 7.2 | 4.8, 6.3, 7.4 | No |
 
 Not tried: loading chunks while the disk still delivers later ones, and building the directory on several cores. Each could save under a second.
+
+## Before the first snapshot
+
+A young ledger restarts from its genesis. `blackout --apart --members 4 --gateways 3 --accounts 100000000 --rate 20000`, with four cores for each, had its last gateway writing after 19.5 and 18.7 s, and after 19.1 and 19.7 s without the practice of a view change.
+A member's execution thread used 16 CPU-seconds by then. Most of building the opening tree was noting each word as changed, about five times over, only to forget it all. Without that it takes 2.7 to 4.4 CPU-seconds, against 11.2 to 13.8, in three runs each. The drill was not run again.

@@ -80,7 +80,6 @@ public final class Ledger {
         MalformedException.require(
                 balances.state().equals(genesis.opening()), "the opening balances are not those of this genesis");
         RecordTree accounts = balances.toTree(genesis.roster().banks().size());
-        accounts.forgetChanges();
         var state = new State(
                 table -> table == Table.ACCOUNTS ? accounts : new RecordTree(table.recordBytes()),
                 List.of(),

@@ -129,7 +129,10 @@ public final class OpeningBalances {
     }
 
     RecordTree toTree(int banks) {
-        var tree = new RecordTree(Table.ACCOUNTS.recordBytes());
+        return RecordTree.built(Table.ACCOUNTS.recordBytes(), tree -> fill(tree, banks));
+    }
+
+    private void fill(RecordTree tree, int banks) {
         var table = new AccountTable(tree);
         try {
             listTo((firstKey, count, balance) -> {
@@ -140,7 +143,6 @@ public final class OpeningBalances {
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read the opening balances: " + e.getMessage(), e);
         }
-        return tree;
     }
 
     private void listTo(RunSink sink) throws IOException {

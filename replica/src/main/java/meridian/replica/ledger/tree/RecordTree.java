@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.crypto.BulkHasher;
 import meridian.protocol.crypto.Hash;
@@ -44,6 +45,7 @@ public final class RecordTree {
 
     private @Nullable FrozenTree lastChanges;
     private int size;
+    private boolean isBeingBuilt;
 
     public RecordTree(int recordBytes) {
         this.recordBytes = recordBytes;
@@ -86,7 +88,7 @@ public final class RecordTree {
     /// Like [#edit(int)], for a caller that changes only so many bytes from this offset in the record.
     byte[] edit(int index, int offset, int length) {
         changed.add(index);
-        unsaved.add(index, offset, length, size);
+        if (!isBeingBuilt) unsaved.add(index, offset, length, size);
         preserve(index);
         if (newest != null) newest.oldBytes().save(records, index, offset, length);
         return records.page(index);
@@ -202,9 +204,13 @@ public final class RecordTree {
         return lastChanges;
     }
 
-    /// Makes a tree that has no savepoint count as just loaded.
-    public void forgetChanges() {
-        unsaved.clear();
+    /// A new tree that counts as just loaded once `fill` has written its records.
+    public static RecordTree built(int recordBytes, Consumer<RecordTree> fill) {
+        var tree = new RecordTree(recordBytes);
+        tree.isBeingBuilt = true;
+        fill.accept(tree);
+        tree.isBeingBuilt = false;
+        return tree;
     }
 
     private FrozenTree freezeWith(int chunkLevel, ChangedWords words) {
