@@ -250,6 +250,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [gateway-needs-a-founder](bug-gateway-needs-a-founder.md): A restarted gateway never opened if no founding member ran.
 - [gateways-depose-each-other](bug-gateways-depose-each-other.md): On starved hosts a bank's gateways deposed each other.
 - [green-but-cannot-pay](bug-green-but-cannot-pay.md): A gateway that could not pay called itself healthy.
+- [index-never-opens](bug-index-never-opens.md): One flipped bit kept an index from ever opening.
 - [guessed-amounts](bug-guessed-amounts.md): `submit` paid a cut amount, and guessed at one with three decimals.
 - [half-cut-member-and-slow-disk](bug-half-cut-member-and-slow-disk.md): A member that had lost some links started a storm of view changes beside a slow disk.
 - [half-written-files](bug-half-written-files.md): A new file could be left empty under its final name.

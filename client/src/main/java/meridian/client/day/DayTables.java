@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import meridian.client.store.RocksLogs;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -80,7 +81,7 @@ final class DayTables implements AutoCloseable {
             var families = names.stream()
                     .map(name -> new ColumnFamilyDescriptor(name, familyOptions))
                     .toList();
-            db = RocksDB.open(options, folder.toString(), families, handles);
+            db = RocksDB.open(options, RocksLogs.checked(folder), families, handles);
             for (int i = 0; i < names.size(); i++) {
                 String name = new String(names.get(i), US_ASCII);
                 if (name.matches("[0-9]{1,18}")) days.put(Long.parseLong(name), handles.get(i));

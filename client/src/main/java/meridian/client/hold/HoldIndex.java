@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.UUID;
 import meridian.client.hold.HoldFate.Position;
 import meridian.client.hold.HoldFate.State;
+import meridian.client.store.RocksLogs;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -44,7 +45,7 @@ final class HoldIndex implements AutoCloseable {
 
     HoldIndex(Path folder) throws RocksDBException {
         try {
-            db = RocksDB.open(options, folder.toString());
+            db = RocksDB.open(options, RocksLogs.checked(folder));
         } catch (RocksDBException e) {
             options.close();
             throw e;

@@ -35,8 +35,8 @@ public final class Backups {
     /// @throws StartupException if it is damaged or incomplete, or another ledger's or bank's
     public static IndexSummary check(Path backup, Hash ledger, int bank) {
         try (var resources = new RocksResources();
-                var database = RocksDB.openReadOnly(
-                        resources.options(), backup.resolve(RocksStore.INDEX).toString());
+                var database =
+                        RocksDB.openReadOnly(resources.options(), RocksLogs.checked(backup.resolve(RocksStore.INDEX)));
                 var ids = database.newIterator()) {
             IndexSummary summary = StoredIds.summaryOf(database);
             if (summary == null) throw damaged(backup, "its index is empty");

@@ -43,7 +43,7 @@ final class StoredIds implements AutoCloseable {
     private volatile boolean isLastUnlogged;
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
-        database = RocksDB.open(resources.options(), folder.toString());
+        database = RocksDB.open(resources.options(), RocksLogs.checked(folder));
         sweeper = new Sweeper(database, scanOptions);
     }
 

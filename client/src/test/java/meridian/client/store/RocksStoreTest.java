@@ -220,6 +220,22 @@ class RocksStoreTest {
     }
 
     @Test
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anIndexWithARecordThatLooksRecycledIsRebuilt() throws IOException {
+        try (var store = open(data)) {
+            fill(store, 1, 3);
+        }
+        Path index = data.resolve("index");
+        Path manifest = index.resolve(Files.readString(index.resolve("CURRENT")).strip());
+        byte[] bytes = Files.readAllBytes(manifest);
+        int secondRecord = 7 + bytes[4];
+        bytes[secondRecord + 6] ^= 4;
+        Files.write(manifest, bytes);
+
+        assertCompleteOrRebuilt(data);
+    }
+
+    @Test
     @Timeout(120)
     void filesAreMergedInTheFirstLifeAndInALaterOne() throws IOException, InterruptedException {
         for (int life = 0; life < 2; life++) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import meridian.client.store.RocksLogs;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +139,7 @@ final class RocksFates implements FateStore, AutoCloseable {
 
     private <T> T access(Access<T> access) {
         try {
-            if (db == null) db = RocksDB.open(options, folder.toString());
+            if (db == null) db = RocksDB.open(options, RocksLogs.checked(folder));
             return access.on(db);
         } catch (RocksDBException e) {
             clear();

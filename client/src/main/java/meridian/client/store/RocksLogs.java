@@ -1,0 +1,51 @@
+package meridian.client.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/// RocksDB never returns from opening a folder in which one flipped bit has made a record look like that of a recycled
+/// log. No log is recycled here, so such a record is damage. See `journal/bug-index-never-opens.md`.
+public final class RocksLogs {
+    private static final int BLOCK_BYTES = 32 << 10;
+    private static final int LENGTH_AT = 4;
+    private static final int TYPE_AT = 6;
+    private static final int HEADER_BYTES = 7;
+    private static final Set<Integer> RECYCLED_TYPES = Set.of(5, 6, 7, 8, 11, 131);
+
+    private RocksLogs() {}
+
+    /// The folder's name as RocksDB takes it, if it is safe to open. It need not exist.
+    public static String checked(Path folder) throws RocksDBException {
+        if (!Files.isDirectory(folder)) return folder.toString();
+        try (var logs = Files.newDirectoryStream(folder, "{MANIFEST-*,*.log}")) {
+            for (Path log : logs) {
+                if (looksRecycled(log)) throw failure(Status.Code.Corruption, log + " has a record of the wrong type");
+            }
+        } catch (IOException e) {
+            throw failure(Status.Code.IOError, e.toString());
+        }
+        return folder.toString();
+    }
+
+    private static boolean looksRecycled(Path log) throws IOException {
+        var block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        try (var in = Files.newInputStream(log)) {
+            for (int size; (size = in.readNBytes(block.array(), 0, BLOCK_BYTES)) > 0; ) {
+                for (int at = 0; at + HEADER_BYTES <= size; at += HEADER_BYTES + block.getChar(at + LENGTH_AT)) {
+                    if (RECYCLED_TYPES.contains(Byte.toUnsignedInt(block.get(at + TYPE_AT)))) return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static RocksDBException failure(Status.Code code, String message) {
+        return new RocksDBException(message, new Status(code, Status.SubCode.None, message));
+    }
+}
