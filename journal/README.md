@@ -98,6 +98,7 @@ describes the code of its time. [The manual](../README.md#manual) describes the 
 - [old-gateway](old-gateway.md): The filter of ids grows beyond the heap, and is saved.
 - [id-horizon](id-horizon.md): Only an id that carries its time is ever forgotten, and it is then refused.
 - [national-on-machines](national-on-machines.md): The national deployment on separate machines, bottleneck by bottleneck.
+- [large-restart](large-restart.md): A restart with 100 million accounts.
 - [frames-of-small-banks](frames-of-small-banks.md): A small bank's frames, and what lateness does to them.
 - [member-roofline](member-roofline.md): Where a member's CPU goes.
 - [calm-wait](calm-wait.md): What is left of the wait on the reference deployment.

@@ -36,6 +36,13 @@ Each row is one run at 200,000/s, as the median, the worst bank's p99 and the lo
 
 The last two builds differ from the commit named by a few unrelated changes. By a slip of the script, a newcomer was cut off too in the fourth run.
 
+With the execution thread relieved, the pace kept across epochs and small banks signing together, the median fell to 114 ms.
+[The manual](../docs/performance.md#the-national-deployment) has those runs. Their last step, from 2,028 to 206 ms, was hardly the code's: it came
+from fifteen gateway machines in place of ten, and from giving the noisiest machines to the watchers.
+
+What is left at the median, against 83 ms with 30 banks, is in the members: `pool` takes 28 ms for 19, `vote` 7 for 2.5 and `outcome` 9 for 3, and only
+half of the answers take three trips. A leader that pauses for 30 ms still ends a view, about once a minute on these machines.
+
 ## A member that could not rejoin
 
 In the second run two healthy members and one newcomer fell behind, stood aside, came back and stood aside again within 0.3 s, up to
@@ -53,4 +60,6 @@ which delayed a committee's growth by 70 ms.
 - **BBR.** Its pacing and its pauses to probe the round trip seemed a likely tail. On the reference deployment the median was 38.7 ms with it and 38.5 with CUBIC, and the p99 of all banks 54 and 57.
 - **Newcomers fetch all that is in flight from the leader.** A change that made a late newcomer listen first was written and dropped, since its test passed without it. Gateways send to a newcomer from the epoch's first block.
 - **The swap's regression with 30 banks.** On separate machines there was none: 40.5, 63, 124 against 41.6, 60, 147 for 3.0.0.
+- **Asking the spare to take over before an old writer is stopped** would shorten an upgrade's longest wait. It was 649 ms so, against 533.
+- **Shorter deadlines for congestion would end views under overload.** At 2,000,000/s offered, seven members certified 1,407,000/s with no view change.
 - **Site a is the one to lose.** Turns now favour central members, so it seldom leads. The runs strike whichever site of three holds the leader.
