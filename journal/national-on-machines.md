@@ -43,6 +43,20 @@ from fifteen gateway machines in place of ten, and from giving the noisiest mach
 What is left at the median, against 83 ms with 30 banks, is in the members: `pool` takes 28 ms for 19, `vote` 7 for 2.5 and `outcome` 9 for 3, and only
 half of the answers take three trips. A leader that pauses for 30 ms still ends a view, about once a minute on these machines.
 
+## The reference deployment in turn with 3.0.0
+
+A minute at 60,000/s with the leader killed, three standbys and no watchers. In every run other tenants took 1.7 to 3.6 cores of some member, and they took more in the new build's runs.
+
+| Build | Waits, in the order of the runs | A member's cores |
+|---|---|---|
+| `abb96447` | 41, **70**, 161; 42, **79**, 164; 41, **82**, 146 | 1.34, 1.39, 1.40 |
+| 3.0.0 | 43, **76**, 129; 41, **59**, 135; 41, **69**, 165 | 1.67, 1.74, 1.79 |
+| `abb96447` over HTTP | 43, 92, 171 | 1.45 |
+| `abb96447`, 1,000 banks on ten machines, which read their feeds each second | 48, 87, 165 | 2.41 |
+
+So the p99 is no better, and may be worse. In the six seconds with six members the median was 47 to 58 ms in all three new runs, and 39 to 48 in the old.
+The suspect is locking on every third block: when one of the six is slow, answers take four trips, and those then come later. That has not been tested.
+
 ## A member that could not rejoin
 
 In the second run two healthy members and one newcomer fell behind, stood aside, came back and stood aside again within 0.3 s, up to
@@ -59,7 +73,7 @@ which delayed a committee's growth by 70 ms.
 
 - **BBR.** Its pacing and its pauses to probe the round trip seemed a likely tail. On the reference deployment the median was 38.7 ms with it and 38.5 with CUBIC, and the p99 of all banks 54 and 57.
 - **Newcomers fetch all that is in flight from the leader.** A change that made a late newcomer listen first was written and dropped, since its test passed without it. Gateways send to a newcomer from the epoch's first block.
-- **The swap's regression with 30 banks.** On separate machines there was none: 40.5, 63, 124 against 41.6, 60, 147 for 3.0.0.
+- **The swap's regression with 30 banks.** On separate machines its longest wait is about 110 ms in either release.
 - **Asking the spare to take over before an old writer is stopped** would shorten an upgrade's longest wait. It was 649 ms so, against 533.
 - **Shorter deadlines for congestion would end views under overload.** At 2,000,000/s offered, seven members certified 1,407,000/s with no view change.
 - **Site a is the one to lose.** Turns now favour central members, so it seldom leads. The runs strike whichever site of three holds the leader.
