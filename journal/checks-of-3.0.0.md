@@ -2,7 +2,7 @@
 
 ## Seeds
 
-About 5,900 seeds from 42,000,000 on ran with all six plots, on 6bbf7790, 11fbe780, b918b265 and f43b0223. [One failed](bug-commits-far-apart.md).
+About 5,900 seeds from 42,000,000 on ran with all six plots, on 6bbf7790, 11fbe780, b918b265 and f43b0223. [One failed](bugs/commits-far-apart.md).
 The aim was 20,000 on the final code. A seed took about nine core-seconds, and the cores were needed for the fixes, so that was missed.
 
 ## Removals

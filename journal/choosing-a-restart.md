@@ -33,9 +33,9 @@ Only approvals restart the ledger, and their format is unchanged. So receipts, n
 
 **A way on.** Let the honest bank with the latest lock plan again, or any if none has one. The new ballot repeats that plan, with its q acceptances, and every honest bank may accept it. A bank that refuses a ballot says which number or lock is in the way, and locks only rise, so this bank is found. A bank whose report is not in an accepted plan may still vote for it. One whose nodes have passed it sets that branch aside first. One whose nodes abstain and are behind it signs on the word of f + 1 others, and if too few can give it, the earlier ballot is called off first. A ballot's number may not exceed the clock in milliseconds, so a liar cannot use up the numbers. Honest ones count from 1. A bank whose clock is far ahead can be led to a number that the others cannot reach, and is then as good as absent.
 
-**The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key, with a twin beside the genesis. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once all but f of the banks with a member or standby have accepted, so the others and f liars are no quorum, even if lost blocks have swapped seats. Standbys that only lost blocks have added are not counted. `--members-gone` waives that: see [what no design keeps](bug-old-committee-returns.md).
+**The old committee.** Before its first vote for a plan, a bank stops all its nodes, checks that each still has the key that it reported and nothing above the plan, and writes a mark beside each identity key, with a twin beside the genesis. A node is heard only under that key. With the mark it sends nothing but blocks until its own ledger has reached a restart, and follows nothing until it has heard of one. The mark stays for good, unless the ballot is called off. No node can be added meanwhile. A bank confirms only once all but f of the banks with a member or standby have accepted, so the others and f liars are no quorum, even if lost blocks have swapped seats. Standbys that only lost blocks have added are not counted. `--members-gone` waives that: see [what no design keeps](bugs/old-committee-returns.md).
 
-**No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so, a certificate that the plan keeps is as high, and every bank has accepted this ballot. A report alone [may have been cancelled](bug-old-report-speaks-for-a-bank.md). An acceptance is given against the present report, and holds the gateways until a call-off. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies.
+**No void unasked.** A ledger that stopped at height H cannot be told, from any disks, from one that went on and whose later disks were lost or put back. So each bank states the highest height in its own books, and the plan needs `--void-lost-blocks` unless every bank has done so, a certificate that the plan keeps is as high, and every bank has accepted this ballot. A report alone [may have been cancelled](bugs/old-report-speaks-for-a-bank.md). An acceptance is given against the present report, and holds the gateways until a call-off. With at most f liars all certificates are of one chain, so the lower ones are kept too. What is left is a certificate that its only holder denies.
 
 ## Not chosen
 

@@ -16,7 +16,7 @@ an early certificate is synced before its answer.
 
 ## A snapshot after 512 blocks
 
-[That fix](bug-slow-after-blackout.md) alone, measured in the same way for 40 s at each rate.
+[That fix](slow-after-blackout.md) alone, measured in the same way for 40 s at each rate.
 
 | Rate | Build | Median wait, ms | Worst bank's p99, ms | Longest wait, ms |
 |---|---|---|---|---|
@@ -31,4 +31,4 @@ It was 130 to 280 MB/s on every build and at every rate, 1,000/s included, which
 ## An earlier measurement
 
 Build 0e578c4a had a p99 of 148, 107 and 150 ms at 60,000/s, against 127, 66 and 92 for d97caa40, on a noisier host. It synced each group of votes twice, which was
-[undone](bug-damaged-last-vote.md) afterwards.
+[undone](bugs/damaged-last-vote.md) afterwards.

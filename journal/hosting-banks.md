@@ -38,7 +38,7 @@ showed [the banks' witnesses](quiet-swaps.md#the-trace) instead.
 
 ## Loops
 
-Banks got [a thread each](bug-banks-share-a-thread.md) because a loop can hang, in a read of its index or in what a caller chains to a future.
+Banks got [a thread each](bugs/banks-share-a-thread.md) because a loop can hang, in a read of its index or in what a caller chains to a future.
 
 | Option | Why not, or why |
 |---|---|
@@ -59,7 +59,7 @@ A certificate is that of a block and not of a bank, so one copy serves all. But 
 
 | Option | Why not, or why |
 |---|---|
-| No sync | [A power loss takes the only copy](bug-early-certificate-not-synced.md) |
+| No sync | [A power loss takes the only copy](bugs/early-certificate-not-synced.md) |
 | A file beside the banks' folders | A folder that is moved after a crash lacks its last certificates, and the SDK has no such place |
 | The same, and an unsynced copy in each folder | Three writes for each bank and block, and the copy is still missing after a power loss |
 | **One file, hard-linked into each folder as `early`** | Chosen. The format and its readers stay as they were |

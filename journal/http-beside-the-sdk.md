@@ -38,7 +38,7 @@ One gateway process with eight banks over TLS, on a busy machine, so only CPU ti
 | The optimising compiler inlines less | Arrays, 15,000 transfers/s | 26 CPU-seconds of compiling, then 0.44 cores for HTTP | 13, then 0.41 | Yes |
 | It leaves out branches that were never taken | The same | The same | 23, then 0.43 | No |
 | A thread keeps its JSON factory, until a body has names that are not the API's | 6,000 single transfers/s | New factories were 13% of the process's garbage, and a call took 115 µs | 98 µs, at another time, so some of that may be noise | Yes |
-| BoringSSL in place of the JDK's TLS | The same | 98 µs, and 14 CPU-seconds of compiling | 92 µs, and 13 | No: it [cannot half-close](bug-tls-half-close.md) |
+| BoringSSL in place of the JDK's TLS | The same | 98 µs, and 14 CPU-seconds of compiling | 92 µs, and 13 | No: it [cannot half-close](bugs/tls-half-close.md) |
 | Two socket threads in place of four | Arrays | 0.55 cores | 0.56 | No |
 | One | Single transfers | 98 µs | 78 µs, but it fell seconds behind while cold | No |
 

@@ -65,7 +65,7 @@ build also had other changes, so the measure is the CPU-seconds of the gateway's
 
 - Callers without a token share one lobby, so a flood of new connections can delay a newcomer that has one. Telling them apart
   takes their addresses, which behind a load balancer are all the same.
-- A small body of very many elements was parsed on a socket thread before it was charged: see [its fix](bug-names-stall-banks.md).
+- A small body of very many elements was parsed on a socket thread before it was charged: see [its fix](bugs/names-stall-banks.md).
 - A handshake runs on threads of its own, but the drill has no TLS case.
 
 ## Half-closing over TLS
@@ -74,4 +74,4 @@ build also had other changes, so the measure is the CPU-seconds of the gateway's
 input overtook a handshake step on another thread. Holding that event back cured nothing. A trace showed that the test failed
 whenever the requests and the `close_notify` came in one read: the connection closed before any answer left. We take it that Netty's
 BoringSSL engine ends both directions on `close_notify`. To a caller that is a broken connection, after which the manual has it
-resend. The test is about keys, so it now ends with `Connection: close`, and the manual stated the limit. It has [since been fixed](bug-tls-half-close.md).
+resend. The test is about keys, so it now ends with `Connection: close`, and the manual stated the limit. It has [since been fixed](bugs/tls-half-close.md).

@@ -10,7 +10,7 @@ import java.util.stream.Gatherer;
 import java.util.stream.Gatherer.Downstream;
 import meridian.transport.loop.SpareThreads;
 
-/// Like [java.util.stream.Gatherers#mapConcurrent], on ordinary threads. See `journal/bug-layout-hangs.md`.
+/// Like [java.util.stream.Gatherers#mapConcurrent], on ordinary threads. See `journal/bugs/layout-hangs.md`.
 public final class Overlap<R> {
     private static final ExecutorService THREADS = SpareThreads.named("overlap");
 

@@ -89,7 +89,7 @@ class BoundariesTest {
                 .check(CODE);
     }
 
-    /// In a cold JVM they can deadlock: see `journal/bug-layout-hangs.md`.
+    /// In a cold JVM they can deadlock: see `journal/bugs/layout-hangs.md`.
     @Test
     void theProductStartsNoVirtualThread() {
         DescribedPredicate<JavaAccess<?>> startsOne = DescribedPredicate.describe(

@@ -10,7 +10,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /// RocksDB never returns from opening a folder in which one flipped bit has made a record look like that of a recycled
-/// log. No log is recycled here, so such a record is damage. See `journal/bug-index-never-opens.md`.
+/// log. No log is recycled here, so such a record is damage. See `journal/bugs/index-never-opens.md`.
 public final class RocksLogs {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int LENGTH_AT = 4;

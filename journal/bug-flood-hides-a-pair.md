@@ -1,39 +1,0 @@
-# A member's flood pushed its own conflicting vote out of every witness
-
-**Found by** the design of the evidence lane. The manual listed it as a limit.
-
-**How it showed.** A member signed two votes for one position of a view that failed, and both reached honest members. With 1,024 of its
-strays at invented views between them, which took 16 s, no proof was made. A flood beyond its allowance also hid two votes that could
-each have gone into a certificate.
-
-**Cause.** All of a signer's strays shared one queue, which was shorter than what its allowance lets in during a minute. And only votes at a
-decided height were exempt from that allowance.
-
-**Fix.** Strays near the frontier, those far from it and the exempt ones each have their own queue. The first two hold over a minute of their
-allowance, which is as long as any statement is kept. Invented views no longer push out a real one at all. A stray that f other members
-have signed too is exempt: one of its signers is honest, so a liar cannot make more of them.
-
-**Cost.** A flooding signer can fill 5,120 places in an epoch, where it had 1,024.
-
-**Tests.** Three in `WitnessTest`, beginning with `twoVotesOffTheChainMeetAcross`, which all failed before.
-
-## The limits that remain
-
-| Limit | Why no design closes it |
-|---|---|
-| A pair that nobody else signed, inside a flood beyond the allowance | The signer shows n statements to one witness and n to another. Whether the two sets share a position is set disjointness, which takes traffic in proportion to n. The signer chooses n, up to the speed of its links |
-| A pair off the chain, over a minute apart and with a flood between | A witness that has seen n such statements must be able to match any of them, so it needs memory in proportion to n. A disk only moves the bound |
-| A statement whose only witness stops at once | It can stop between receiving and storing. Storing first would shorten the second, and not end it |
-| Two proposals off the chain whose headers their signer keeps | An honest leader signs two that look the same, with headers between them that join the two |
-| One false COMMIT and no other | It is not two conflicting signatures. An honest node with a bad disk or memory signs the same |
-| An early certificate and a COMMIT certificate of the same 2f+1 liars | Take any one signer to be honest. It signs the OUTCOME. The other 2f lie in their NULLIFYs, and with f honest members open a view that drops the block. It then signs the COMMIT. A witness holds the same two certificates, so a proof against that signer would convict an honest member |
-
-The first two rows hold for invented views. Near the frontier there are only so many positions, and two statements in one are a proof, so there the allowance is a choice of cost.
-
-A flood cannot be made an offence of two signatures, since [an honest member could sign any two of them](accountability.md).
-
-Two limits are choices and not necessities. A gateway could keep each member's last OUTCOME of every view for good, as members keep votes. And
-a restart could keep a FINALIZE whose block never became final. Either pair goes unproved only if its second half comes after the first is
-forgotten.
-
-`KnownUnprovedCheatsTest` shows the first and the last row, and is expected to fail.

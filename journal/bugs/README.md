@@ -1,0 +1,333 @@
+# Bugs
+
+One note for each bug: how it showed, its cause and its cure. A note describes the code of its time. The open ones are in
+[the known issues](../../README.md#known-issues), and the decisions in [the journal](../README.md).
+
+## Ordering, membership and watchers
+
+- [alarm-lost-at-a-kill](alarm-lost-at-a-kill.md): A kill could lose a watcher's alarm about a false signature.
+- [deaf-member](deaf-member.md): A member that heard nothing kept getting turns.
+- [epochs-strand-a-member](epochs-strand-a-member.md): The allowance of epochs kept an honest member from voting for hours.
+- [fenced-member-starts-view-storm](fenced-member-starts-view-storm.md): A fenced member beside a slow disk started a storm of view changes.
+- [flood-hides-a-pair](flood-hides-a-pair.md): A member's flood pushed its own conflicting vote out of every witness.
+- [full-window](full-window.md): One lying leader stopped the ledger by filling the 32 MiB.
+- [half-cut-member-and-slow-disk](half-cut-member-and-slow-disk.md): A member that had lost some links started a storm of view changes beside a slow disk.
+- [hidden-certificate](hidden-certificate.md): A certificate that only liars held kept a member aside for good.
+- [hung-disk-timeout](hung-disk-timeout.md): After a hang of the disks, the timeout was a third of the hang.
+- [inherited-padding](inherited-padding.md): Padding that became final in the next view cost its proposer nothing.
+- [inherited-time](inherited-time.md): Clocks decided whether a view could keep its base.
+- [liars-and-seats](liars-and-seats.md): Liars can evict a member with bad links, and a lying standby can win a seat.
+- [long-idle-interval](long-idle-interval.md): An accepted `idle_interval` made a healthy ledger refuse payments.
+- [old-finalize-denied](old-finalize-denied.md): A NULLIFY that denied a FINALIZE over a minute old went unproved.
+- [outage-inside-a-swap](outage-inside-a-swap.md): An outage inside a swap needs a quorum of both committees.
+- [quiet-start-keeps-quorum-apart](quiet-start-keeps-quorum-apart.md): The quiet start kept a returning quorum apart for 12 s.
+- [repeated-batches](repeated-batches.md): A lying leader had 32 MiB of repeated batches stored in each turn.
+- [rollback-seen-only-by-liars](rollback-seen-only-by-liars.md): An old disk is not fenced if its lost votes reached only liars.
+- [skipped-blocks-unaudited](skipped-blocks-unaudited.md): A watcher never checked the blocks that it skipped.
+- [slow-disk-keeps-seat-unfilled](slow-disk-keeps-seat-unfilled.md): While the quorum needed a slow disk, no seat was refilled.
+- [slow-disks](slow-disks.md): Two slow disks started a storm of view changes.
+- [stale-key-request](stale-key-request.md): A member that returned with its whole disk lost its key to a stale act.
+- [standby-reaches-few](standby-reaches-few.md): A standby that reached too few members took a seat that worked.
+- [starved-watchers-redial](starved-watchers-redial.md): Starved watchers lost their links again and again.
+- [steep-overload](steep-overload.md): A steep overload outlasts its cause.
+- [two-branches-no-view](two-branches-no-view.md): No view opens when a proposer has signed two branches and f others are down.
+- [two-kinds-of-slow-member](two-kinds-of-slow-member.md): Two members that were slow in different ways started a storm of view changes.
+- [unjoined-header](unjoined-header.md): A header that did not join the block below it went unproved.
+- [watcher-learns-no-epoch](watcher-learns-no-epoch.md): A watcher with no blocks refused the proofs of later epochs.
+- [weightless-opening](weightless-opening.md): An unchecked opening weighed nothing.
+
+## The ledger's rules
+
+- [approval-expiry](approval-expiry.md): An approval could be renewed without the treasury key, and a repeat of one was a conflict.
+- [bounds-beyond-a-manifest](bounds-beyond-a-manifest.md): Governance accepted bounds whose snapshots could not be read.
+- [day-close-without-a-vote](day-close-without-a-vote.md): `day close` succeeded though no vote was cast.
+- [funding-while-time-is-ahead](funding-while-time-is-ahead.md): No money could be issued while ledger time was over a week ahead.
+- [hold-index](hold-index.md): A posted hold was reported as open, or as never placed.
+- [largest-feed-section](largest-feed-section.md): A valid block could make a bank's feed unreadable.
+- [repeated-approval-conflicts](repeated-approval-conflicts.md): Repeating an unsigned approval was a `conflict` once the bank had a treasury key.
+- [three-keys-create-money](three-keys-create-money.md): Payment keys could create money on a ledger of release 1.0.0.
+- [time-ahead](time-ahead.md): Ledger time that was ahead locked out acts, swaps and the ceremony.
+- [time-ahead-drops-roster-file](time-ahead-drops-roster-file.md): A returning node threw its `roster.json` away while ledger time was ahead.
+- [treasury-cancel-unlogged](treasury-cancel-unlogged.md): A cancel with the treasury's token was not logged.
+- [two-banks-one-bic](two-banks-one-bic.md): The ledger admitted two banks with one BIC.
+
+## Storage and catching up
+
+- [archive-strikes-its-segment](archive-strikes-its-segment.md): A restored archive struck its own segment from its list.
+- [archives-unknown-to-a-returning-node](archives-unknown-to-a-returning-node.md): A node that had missed the archives' new keys never caught up.
+- [audit-calls-restore-damaged](audit-calls-restore-damaged.md): `audit` called a freshly restored folder damaged.
+- [audit-changes-backup](audit-changes-backup.md): `audit` wrote to the backup that it read.
+- [audit-checkpoint](audit-checkpoint.md): `audit --resume` saved a state that it could not load, and called uncertified heights sound.
+- [audit-passes-damaged-tail](audit-passes-damaged-tail.md): `audit` called a log sound whose newest file was damaged.
+- [bare-mount-point](bare-mount-point.md): A new or upgraded data folder took a bare mount point for its store.
+- [cut-fetch-called-damage](cut-fetch-called-damage.md): A power loss during a state transfer was reported as damage.
+- [damaged-last-vote](damaged-last-vote.md): Damage to the last synced vote could pass for a torn tail.
+- [disk-fills](disk-fills.md): One bank could add 200 GB to every node's disk at once.
+- [fork-spoils-logs](fork-spoils-logs.md): A node stored the blocks and handovers of a rival branch.
+- [founders-gone](founders-gone.md): Once the founding nodes were gone, no empty disk could catch up.
+- [halt-at-each-start](halt-at-each-start.md): Once f+1 founding members had been replaced as cheats, every start was a halt.
+- [idle-blocks-replay](idle-blocks-replay.md): An idle member had three times as many blocks to replay as a busy one.
+- [late-watcher-never-prunes](late-watcher-never-prunes.md): A watcher that joined after the genesis never dropped a block.
+- [listing-cut-short](listing-cut-short.md): An empty page of a listing made a gateway delete its backups.
+- [long-block-puts-off-transfer](long-block-puts-off-transfer.md): One long block put off a starved member's next state transfer.
+- [no-snapshot-to-fetch](no-snapshot-to-fetch.md): A node that needed a snapshot could wait long for one.
+- [old-disk-after-outage](old-disk-after-outage.md): An old disk was not fenced after a general outage, and its honest bank was convicted.
+- [pledge-of-unseen-blocks](pledge-of-unseen-blocks.md): An archive pledged blocks that it had never seen.
+- [pruner-never-refills](pruner-never-refills.md): A node set to `prune` never fetched blocks that no archive had signed for.
+- [restore-makes-an-archive](restore-makes-an-archive.md): A restore made a pruning node an archive for good.
+- [restored-node-exits](restored-node-exits.md): A node with an old disk and a slow clock exited.
+- [spare-marks-mount](spare-marks-mount.md): A bare mount point still becomes a `folder` store.
+- [stale-block-index](stale-block-index.md): A node served the blocks of other heights.
+- [store-alarm-stays](store-alarm-stays.md): `store_failing` stayed on after the store had come back.
+- [transfer-across-a-fork](transfer-across-a-fork.md): A state transfer carried a node across a fork.
+- [unbounded-store-answers](unbounded-store-answers.md): An object store's answer could end a node or a gateway.
+- [unchallenged-pledge](unchallenged-pledge.md): Nothing challenged an archive's pledge.
+- [unmounted-store](unmounted-store.md): A `folder` store that was not mounted passed for an empty one.
+- [watcher-keeps-sealed-history](watcher-keeps-sealed-history.md): A watcher that was restored from an archive's backup kept all its sealed blocks.
+
+## The restart ceremony
+
+- [abandon-branch-on-a-volume](abandon-branch-on-a-volume.md): `--abandon-branch` failed where a node's data folder was a mount point.
+- [abandoned-branch-fetched-again](abandoned-branch-fetched-again.md): After a restart, an empty node took the abandoned branch from any peer that had it.
+- [abandoned-branch-in-object-store](abandoned-branch-in-object-store.md): An archive took an abandoned branch back from its object store.
+- [abandoned-segments](abandoned-segments.md): An emptied node took an abandoned branch back from its store.
+- [absent-member-stops-under-restart](absent-member-stops-under-restart.md): An absent member from an abandoned branch stopped itself at every start.
+- [absent-node-above-restart](absent-node-above-restart.md): An absent node with voided blocks never followed a restart, and accused the new members.
+- [absent-node-with-newer-governance-keys](absent-node-with-newer-governance-keys.md): An absent node does not follow a restart below a governance key that it has executed.
+- [bank-admitted-in-lost-blocks](bank-admitted-in-lost-blocks.md): A ceremony overlooked a bank, or a change of key, that it had no block of.
+- [call-off-after-new-keys](call-off-after-new-keys.md): A signer could not be freed by banks that had since replaced their governance keys.
+- [cancel-succeeds-with-gateways-held](cancel-succeeds-with-gateways-held.md): `restart cancel` exited with 0 and left the gateways stopped.
+- [ceremony-after-an-interrupted-change](ceremony-after-an-interrupted-change.md): An interrupted move or change of identity key could not be finished while the ledger stood.
+- [ceremony-below-a-move](ceremony-below-a-move.md): A ceremony from before a node's move seated it at an address where it no longer listened.
+- [ceremony-below-a-node-key](ceremony-below-a-node-key.md): A ceremony from before a node's new identity key seated a node that could not connect.
+- [ceremony-ignores-data-setting](ceremony-ignores-data-setting.md): The restart ceremony ignored the setting `data`.
+- [ceremony-voids-unasked](ceremony-voids-unasked.md): A restart plan could void an answer that one more report would have kept.
+- [feed-skips-after-restart](feed-skips-after-restart.md): A reader of the feed skipped credits after a restart ceremony.
+- [known-banks-shared](known-banks-shared.md): Two nodes whose identity keys shared a folder wrote one `known-banks`.
+- [late-restart-signature](late-restart-signature.md): A late signature on a restart forked a ledger that had gone on.
+- [marks-of-another-ledger](marks-of-another-ledger.md): A signer's marks did not name their ledger.
+- [new-plan-is-the-refused-one](new-plan-is-the-refused-one.md): After a call-off, the next plan counts as the refused one.
+- [no-ceremony-below-new-keys](no-ceremony-below-new-keys.md): No ceremony could be signed below a third of the banks' new governance keys.
+- [old-committee-returns](old-committee-returns.md): With `--members-gone`, what the old committee certifies when it returns is void.
+- [old-report-speaks-for-a-bank](old-report-speaks-for-a-bank.md): The old report of an absent bank counted as its word.
+- [plan-chosen-over-refused-seats](plan-chosen-over-refused-seats.md): A restart is chosen over the refusals of the banks that it seats.
+- [receipt-of-abandoned-branch](receipt-of-abandoned-branch.md): A receipt of an abandoned branch counts below the restart.
+- [refusals-and-signatures-deadlock](refusals-and-signatures-deadlock.md): Honest signatures and refusals of one plan stop the ledger for good.
+- [replaced-key-cancels-and-finishes](replaced-key-cancels-and-finishes.md): `restart cancel` and `restart finish` counted a replaced governance key.
+- [replaced-key-signs-restart](replaced-key-signs-restart.md): A replaced governance key still reported and signed in a restart.
+- [report-takes-silence-for-a-stall](report-takes-silence-for-a-stall.md): `restart report` took a silent process for a stopped ledger.
+- [report-while-ledger-runs](report-while-ledger-runs.md): A restart report went through while the ledger ran, with no way back.
+- [restarts-file-missing-or-old](restarts-file-missing-or-old.md): `verify` accepted a voided receipt again at a bank that had finished.
+- [resting-node-in-restart](resting-node-in-restart.md): A restart could not seat a resting node.
+- [second-report-ignores-gateway](second-report-ignores-gateway.md): A second `restart report` ignored `--gateway-data`.
+- [signer-behind-the-next-ballot](signer-behind-the-next-ballot.md): A bank that had accepted one ballot could not sign a later one with more blocks.
+- [signer-helps-with-another-data-folder](signer-helps-with-another-data-folder.md): Signers of a restart certify with the old committee when their volumes come back.
+- [signer-of-2.0.0-cannot-cancel](signer-of-2.0.0-cannot-cancel.md): A bank that had signed a restart under 2.0.0 could never cancel.
+- [upgrade-stops-signers-ledger](upgrade-stops-signers-ledger.md): The upgrade stopped a ledger that had run on past an unfinished plan.
+- [verify-beside-a-restart](verify-beside-a-restart.md): `verify` accepted a voided receipt in the folder of a bank that had voided it.
+- [void-receipt-of-an-unheard-bank](void-receipt-of-an-unheard-bank.md): A voided receipt verified if its holder gave no word.
+- [voided-answers](voided-answers.md): Gateways answered `applied` for transfers that a restart ceremony had voided.
+- [wiped-gateway-counts-as-heard](wiped-gateway-counts-as-heard.md): A wiped gateway that was started again counts as heard, and a certificate is voided unasked.
+- [wiped-signer-takes-a-seat](wiped-signer-takes-a-seat.md): A signer's node that loses its disk follows the old committee and takes a seat in it.
+
+## Gateways and clients
+
+- [abandoned-calls](abandoned-calls.md): A cold gateway worked only for callers that had gone.
+- [accents](accents.md): One bank's accents held up a gateway's other banks.
+- [any-count-of-gateways](any-count-of-gateways.md): The SDK took any count of gateways.
+- [background-reads-counted-as-callers](background-reads-counted-as-callers.md): A gateway's own reads counted as a caller's.
+- [backlog-limit-keeps-itself](backlog-limit-keeps-itself.md): A gateway's backlog limit kept itself in force.
+- [backup-asks-only-the-writer](backup-asks-only-the-writer.md): `gateway backup` failed while the listed writer was down.
+- [bad-sector-in-index](bad-sector-in-index.md): A bad sector in a gateway's index stopped its start.
+- [banks-share-a-thread](banks-share-a-thread.md): One bank's hung thread held up the other banks of its process.
+- [bodies-outrun-their-pace](bodies-outrun-their-pace.md): Bodies that had arrived together outran their bank's pace.
+- [calls-outlast-timeouts](calls-outlast-timeouts.md): Calls outlasted their timeouts.
+- [client-sticks-to-a-401](client-sticks-to-a-401.md): The TypeScript client took the other gateway's 401 for its answer, and stayed there.
+- [clients-and-two-gateways](clients-and-two-gateways.md): Clients stayed with a gateway that could not serve them.
+- [clients-loose-ends](clients-loose-ends.md): Four smaller faults of the clients.
+- [commits-far-apart](commits-far-apart.md): Gateways forgot a block's first COMMITs before the last one came.
+- [conflict-on-an-open-operation](conflict-on-an-open-operation.md): A paid transfer was answered `conflict`.
+- [content-not-compared](content-not-compared.md): `ACSC` for an invoice that JSON had paid under the same id.
+- [costly-calls-off-their-threads](costly-calls-off-their-threads.md): A bank's costly calls ran on the socket threads, and on every core.
+- [early-certificate-not-synced](early-certificate-not-synced.md): An early answer rested on a certificate that was not on disk.
+- [empty-write-loses-label](empty-write-loses-label.md): A write with no valid operation lost its label.
+- [epochs-above-their-height](epochs-above-their-height.md): `/v1/epochs` named a height below its last handover.
+- [failed-spare-stays](failed-spare-stays.md): A spare that could not start broke every later `up` and key rotation.
+- [fifth-gateway-fights](fifth-gateway-fights.md): A bank's fifth gateway began an endless fight over the writer.
+- [final-answers-for-bad-requests](final-answers-for-bad-requests.md): Two requests that could never succeed got the wrong answer.
+- [flood-drives-out-a-newcomer](flood-drives-out-a-newcomer.md): A flood without a token can delay or drive out a new connection that has one.
+- [gateway-needs-a-founder](gateway-needs-a-founder.md): A restarted gateway never opened if no founding member ran.
+- [gateways-depose-each-other](gateways-depose-each-other.md): On starved hosts a bank's gateways deposed each other.
+- [green-but-cannot-pay](green-but-cannot-pay.md): A gateway that could not pay called itself healthy.
+- [headers-fill-heap](headers-fill-heap.md): Waiting requests with many headers ran a gateway out of memory.
+- [heights-went-back](heights-went-back.md): A read was below a height that the client had seen.
+- [held-bank-seems-stuck](held-bank-seems-stuck.md): A bank that was held to its share of the log seemed stuck, and `up` failed.
+- [index-never-opens](index-never-opens.md): One flipped bit kept an index from ever opening.
+- [interrupted-backups](interrupted-backups.md): A backup or restore that was cut short could not be run again, or passed for whole.
+- [late-first-answer](late-first-answer.md): `replayed: false` came after the other gateway had given the outcome.
+- [late-letter-counts-a-twin](late-letter-counts-a-twin.md): A late letter of a spare's former self was counted as a third gateway, for ever.
+- [linked-id](linked-id.md): `cancel` said `cancelled` for linked transfers that had paid.
+- [long-list-deposes-writer](long-list-deposes-writer.md): A spare that forwarded a long list took over from a healthy writer.
+- [malformed-errand](malformed-errand.md): A malformed message between two gateways stopped the process.
+- [metrics-of-other-banks](metrics-of-other-banks.md): One bank's token read every bank's metrics.
+- [names-stall-banks](names-stall-banks.md): One bank's small requests held up the other banks.
+- [new-act-in-an-old-block](new-act-in-an-old-block.md): A liar's act in an old block replayed to another result.
+- [new-after-a-lookup](new-after-a-lookup.md): `replayed: false` came after a lookup had given the outcome.
+- [own-early-answer-lost](own-early-answer-lost.md): In an outage a gateway could not repeat its own early answer.
+- [own-expiry-ignored](own-expiry-ignored.md): A transaction was paid after its own expiry.
+- [own-floor-above-the-nodes](own-floor-above-the-nodes.md): An `own_floor` read asked for more than its caller had seen.
+- [reads-in-an-outage](reads-in-an-outage.md): What was certified could not be read without a quorum.
+- [refused-beside-an-unheard-twin](refused-beside-an-unheard-twin.md): A writer took silence for proof that it was the bank's only gateway.
+- [rejection-reason](rejection-reason.md): A resend of a rejected pacs.008 lost its reason, and a new gateway its salt.
+- [replayed-came-late](replayed-came-late.md): `replayed: false` came after the caller had the outcome.
+- [reports-failover](reports-failover.md): A day's reports never turned to the spare gateway.
+- [resends-fill-heap](resends-fill-heap.md): Resends in an outage ran a gateway out of memory.
+- [restore-holds-all-banks](restore-holds-all-banks.md): A gateway process answered no bank until all were restored.
+- [sdk-spare-never-opens](sdk-spare-never-opens.md): The SDK's `opened()` never completed with the setting `spare`.
+- [seeds-refuse-what-is-placed](seeds-refuse-what-is-placed.md): A gateway refused a transfer that was already on the ledger.
+- [share-in-standstill](share-in-standstill.md): A bank's share of the log, and much else, waited for ledger time that stood still.
+- [share-of-a-starved-thread](share-of-a-starved-thread.md): On starved cores a bank could take all of the socket threads.
+- [small-refusals-of-clients](small-refusals-of-clients.md): Five small faults of the clients.
+- [spare-misses-open-ids](spare-misses-open-ids.md): A spare called an id unused that its writer was paying.
+- [spare-never-filled](spare-never-filled.md): After one failure, no spare log segment was prepared until a restart.
+- [spare-not-counted](spare-not-counted.md): The commands left a running spare uncounted.
+- [starting-gateway-deposes-the-writer](starting-gateway-deposes-the-writer.md): A gateway that had just started deposed a healthy writer.
+- [tls-half-close](tls-half-close.md): A TLS caller that closed its side lost its answers.
+- [unheard-twin-shows-outcomes](unheard-twin-shows-outcomes.md): A spare showed outcomes that its writer then called new.
+- [unproven-roster](unproven-roster.md): Accounts were named by a roster that nobody had proven.
+- [wiped-gateway-waits](wiped-gateway-waits.md): A wiped gateway with no backup and no twin cannot pay until it has rebuilt.
+- [woken-writer-calls-it-new](woken-writer-calls-it-new.md): A writer that woke up deposed called an outcome new that a lookup had given.
+- [zero-wait](zero-wait.md): A liar's wait of 0 ms cancelled every refill while ledger time stood still.
+
+## The identity of a pacs.008
+
+**Superseded:** [one identity](../one-identity.md) replaced the marks, claims, waivers, spacings and searches that most of these patched.
+
+- [bank-that-joins-pays-again](bank-that-joins-pays-again.md): A pacs.008 is paid again when its debtor's agent moves to a bank that joined later.
+- [borrowed-spellings](borrowed-spellings.md): A new bank could take over a spelling that named another.
+- [branch-paid-twice-after-upgrade](branch-paid-twice-after-upgrade.md): After the upgrade, a branch's new bank paid again what its head office's bank had paid.
+- [cancelled-spacing](cancelled-spacing.md): A cancelled pacs.008 was paid once its spaces were tidied.
+- [cancelled-twins-after-move](cancelled-twins-after-move.md): Cancelled twins are paid once their debtor has moved.
+- [closed-mark](closed-mark.md): Closing the mark of an unfinished claim left its agent with no bank.
+- [closed-tester](closed-tester.md): Closing one empty account stopped every new agent of a bank.
+- [copied-note-takes-a-later-directory](copied-note-takes-a-later-directory.md): A spare adds a later directory to its copy of `upgraded`.
+- [declined-mark-counts-as-begun](declined-mark-counts-as-begun.md): A bank that had no room for a mark took the agent later, when it was only asked.
+- [deleted-history-row-comes-back](deleted-history-row-comes-back.md): A row that was deleted from the agents' history comes back.
+- [endless-search](endless-search.md): `searching` did not say that it might never end.
+- [every-call-marks-again](every-call-marks-again.md): Each pacs.008 during the marking did all of it again.
+- [false-marks](false-marks.md): One bank could stop another's pacs.008 for good, with a few empty accounts.
+- [former-bank-upgrades-late](former-bank-upgrades-late.md): A pacs.008 was paid again while its former bank had yet to upgrade.
+- [interrupted-claim](interrupted-claim.md): A claim that timed out half way left a moved agent with no bank.
+- [joined-bank-does-not-wait](joined-bank-does-not-wait.md): A bank that joins after the upgrade pays a late bank's pacs.008 again.
+- [joined-banks-name-not-marked](joined-banks-name-not-marked.md): What a bank that joined had paid under 2.0.0 was paid again.
+- [late-bank-marks-a-later-directory](late-bank-marks-a-later-directory.md): A bank that could not write at its upgrade marked a later directory.
+- [loser-blocks-the-rightful-bank](loser-blocks-the-rightful-bank.md): A lost claim stopped an agent at its own bank.
+- [many-new-agents](many-new-agents.md): A message with thousands of new agents timed out.
+- [new-folder-passes-for-upgraded](new-folder-passes-for-upgraded.md): A gateway that was killed at its first start passed for an upgraded one.
+- [no-room-for-marks](no-room-for-marks.md): A bank with no room for accounts at its upgrade never marked its agents.
+- [old-roster-pays-again](old-roster-pays-again.md): `submit` paid a pacs.008 again if it started while its bank's host restarted.
+- [pending-message-after-move](pending-message-after-move.md): A pending pacs.008 is paid again after its debtor moves.
+- [reordered-twins-after-move](reordered-twins-after-move.md): After a debtor moves, `submit` pays what the old bank calls a duplicate.
+- [reserved-id-speaks-for-the-bank](reserved-id-speaks-for-the-bank.md): A caller can use the id of a claim's victory.
+- [respaced-twin](respaced-twin.md): A twin was paid again if its identifier alone gained a space.
+- [respaced-twin-of-first-release](respaced-twin-of-first-release.md): A later twin of 1.0.0 was paid again with one more space.
+- [row-takes-a-joined-banks-name](row-takes-a-joined-banks-name.md): A gateway started with a row that gave a joined bank's name to another.
+- [settled-message-rejected-after-upgrade](settled-message-rejected-after-upgrade.md): A pacs.008 that release 2.0.0 called settled is rejected after the upgrade.
+- [shared-bic-pays-again](shared-bic-pays-again.md): A founder paid again what another bank with its BIC had paid.
+- [spaces-in-an-identifier](spaces-in-an-identifier.md): A pacs.008 was paid twice if only the spaces in an identifier differed.
+- [split-twin-rejected](split-twin-rejected.md): `submit` had a twin rejected because 1.0.0 had paid its like.
+- [suspended-bank-has-no-word](suspended-bank-has-no-word.md): After the upgrade a suspended bank did not answer for a pacs.008 that it paid.
+- [suspended-gateway-cannot-read-ids](suspended-gateway-cannot-read-ids.md): A bank that was suspended at its upgrade did not answer for what it had paid.
+- [tax-year-rejected-in-another-version](tax-year-rejected-in-another-version.md): A paid transaction with a tax year was rejected in another version of the schema.
+- [twins-out-of-order](twins-out-of-order.md): `submit` applied twins out of order after a stall.
+- [twins-outlast-timeout](twins-outlast-timeout.md): A resend with many sets of twins outlasted its timeout at a spare.
+- [uetr-of-version-8](uetr-of-version-8.md): A UETR of version 8 was never paid.
+- [uetr-takes-the-registers-ids](uetr-takes-the-registers-ids.md): A customer's UETR could take an id of the register of agents.
+- [unlisted-debtor-refused](unlisted-debtor-refused.md): `verify-message` refuses a true payment from a debtor that is not listed.
+- [unpaid-twin-said-to-be-paid](unpaid-twin-said-to-be-paid.md): A first twin that no bank paid was rejected as `paid_by_another_bank`.
+- [unsealed-twins](unsealed-twins.md): An altered message paid a twin of release 1.0.0 again.
+- [upgrade-leaves-paid-message-to-former-bank](upgrade-leaves-paid-message-to-former-bank.md): After the upgrade from 2.0.0, a paid pacs.008 is left to a bank that never paid it.
+- [upgraded-former-bank-has-no-word](upgraded-former-bank-has-no-word.md): No bank answered for an agent that moved before its first payment since the upgrade.
+- [waiver-drops-true-marks](waiver-drops-true-marks.md): Disregarding one false mark had another agent's pacs.008 paid twice.
+- [waiver-not-logged](waiver-not-logged.md): The id of a waiver could be missing from the log.
+
+## Files that people bring
+
+- [agents-above-the-header](agents-above-the-header.md): A directory's agents above its header were dropped.
+- [case-number-read-as-a-row](case-number-read-as-a-row.md): A note of two lines was refused as joined rows.
+- [cut-account](cut-account.md): A CSV that was cut inside its last account paid another one.
+- [cut-terms](cut-terms.md): A CSV that was cut in its last deadline, reference or link was paid.
+- [decimal-comma-as-reference](decimal-comma-as-reference.md): An unquoted `1,25` in every row was read as 1.00 with the reference 25.
+- [decimal-comma-before-three-digits](decimal-comma-before-three-digits.md): With three decimals, `75.000` paid 75 beside `0,250`.
+- [directory-index](directory-index.md): A damaged directory index paid the account that a change had replaced.
+- [directory-read-unasked](directory-read-unasked.md): A start could read the directory again after a reload.
+- [directory-title-refused](directory-title-refused.md): A directory with the title `BIC,IBAN,Directory` was refused.
+- [expiry-with-no-offset](expiry-with-no-offset.md): An expiry years ahead was rejected for having no offset.
+- [guessed-amounts](guessed-amounts.md): `submit` paid a cut amount, and guessed at one with three decimals.
+- [letter-case-of-banks](letter-case-of-banks.md): `b01-1` named an account, and `alder-1` did not.
+- [millions-read-as-thousands](millions-read-as-thousands.md): `1'500.000` was paid as 1,500.
+- [mistyped-bank-name](mistyped-bank-name.md): A mistyped `bank:` sent the caller to a former bank that never was.
+- [note-read-as-deadline](note-read-as-deadline.md): The end of a note was read as a deadline.
+- [ordinary-files](ordinary-files.md): Ordinary files were refused, and one was misreported.
+- [schema-versions](schema-versions.md): A paid pacs.008 was rejected in another version of the schema.
+- [shift-before-a-quoted-amount](shift-before-a-quoted-amount.md): A shifted row was paid if its true amount was quoted or spaced.
+- [shifted-row](shifted-row.md): A comma in a note moved another number into the amount's column.
+- [split-amounts](split-amounts.md): An unquoted `1,250.00` was paid as 1.00, and other misread rows.
+- [stray-quotes-join-rows](stray-quotes-join-rows.md): Two stray quotation marks joined rows.
+- [title-taken-for-data](title-taken-for-data.md): A title above a header was taken for data.
+
+## Keys and commands
+
+- [accept-not-repeatable](accept-not-repeatable.md): An interrupted `genesis accept` could not be run again.
+- [add-node-old-key](add-node-old-key.md): `propose add-node` put a key that was rotated away back in force.
+- [add-node-step-fails](add-node-step-fails.md): The upgrade's step to propose an `add-node` again failed.
+- [another-banks-cancel](another-banks-cancel.md): `submit` reports a rejection on the word of another bank's cancel.
+- [both-gateway-keys-out-of-force](both-gateway-keys-out-of-force.md): With both its payment and its gateway key out of force, a bank's rotation failed.
+- [cancel-half-runs-another-bank](cancel-half-runs-another-bank.md): A cancel at one bank cut an `account` command short at the others.
+- [commands-ignore-genesis-setting](commands-ignore-genesis-setting.md): `submit` paid by another directory than the gateway.
+- [commands-miss-tls](commands-miss-tls.md): Commands lost a process that was given TLS.
+- [commands-not-repeatable](commands-not-repeatable.md): Interrupted rotations and moves could not be run again.
+- [commands-outlast-timeout](commands-outlast-timeout.md): Commands outlasted `--timeout` at a frozen gateway.
+- [commands-stay-at-a-cut-off-gateway](commands-stay-at-a-cut-off-gateway.md): `submit` and `account` stayed at a cut-off gateway while the spare was well.
+- [cut-off-misjudged](cut-off-misjudged.md): `rotate-node-key` and `move` misjudged whether the node was cut off.
+- [dry-run-false-conflict](dry-run-false-conflict.md): `submit --dry-run` calls a pacs.008 a conflict that the run pays.
+- [dry-run-of-an-open-group](dry-run-of-an-open-group.md): `submit --dry-run` crashed on a file whose last row is linked.
+- [dry-run-repeats](dry-run-repeats.md): A dry run called a repeated row valid.
+- [export-hangs](export-hangs.md): `export` waited for ever on a node that froze in the middle of it.
+- [export-over-gaps](export-over-gaps.md): `export transfers` passed over missing blocks.
+- [half-written-files](half-written-files.md): A new file could be left empty under its final name.
+- [layout-hangs](layout-hangs.md): Virtual threads that waited for a class took every carrier.
+- [lost-node-key](lost-node-key.md): A lost identity key could not be replaced.
+- [lost-output](lost-output.md): `feed --follow` dropped credits when its output failed.
+- [move-back](move-back.md): `bank move` back from an unreachable address exited 0 and did nothing.
+- [move-own-interface](move-own-interface.md): `bank move` left a node on its old port.
+- [node-key-in-a-stall](node-key-in-a-stall.md): `rotate-node-key` in a short stall stopped the ledger.
+- [node-key-missing](node-key-missing.md): A crash inside `rotate-node-key` left a node with no key file.
+- [port-of-a-stopped-node](port-of-a-stopped-node.md): `bank move` and `add-spare` gave away the port of a stopped node.
+- [preloaded-provider](preloaded-provider.md): The SDK could not sign if its host had loaded the Corretto provider first.
+- [proposal-hid-keys](proposal-hid-keys.md): A proposal could hide another bank's payment key.
+- [remove-node-on-a-stale-word](remove-node-on-a-stale-word.md): `bank remove-node` believed a node that was behind, and failed on a folder's only node.
+- [removed-node-in-layout](removed-node-in-layout.md): A removed node broke `up` and the restart ceremony.
+- [renewed-certificate](renewed-certificate.md): Commands lost a running process once its certificate was renewed.
+- [rerun-leaves-node-down](rerun-leaves-node-down.md): A second run of `rotate-node-key` or `move` left the node stopped.
+- [revoked-next-key](revoked-next-key.md): A rotation put a revoked key back in force.
+- [revoked-node-key](revoked-node-key.md): A revoked node key could read from a starting node.
+- [rotation-after-restore](rotation-after-restore.md): A restore followed by `rotate-node-key` costs an archive its stored segments.
+- [rotation-revokes-copy](rotation-revokes-copy.md): `rotate-key` revoked the key that a gateway still used.
+- [rotation-trusts-settings](rotation-trusts-settings.md): `bank rotate-key` revokes the key that a running gateway uses.
+- [stale-absence](stale-absence.md): A command took a stale "no such account" as final.
+- [suspended-bank-stolen-key](suspended-bank-stolen-key.md): A suspended bank's stolen key could not be revoked.
+- [unit-used-up-its-starts](unit-used-up-its-starts.md): A command could not start a unit that had used up its starts.
+- [up-returns-early](up-returns-early.md): `up` returned while banks were still opening, if one bank of their process was suspended.
+- [verify-message](verify-message.md): `verify-message` passed a payment to another account.
+
+## Tests and drills
+
+- [eased-fault-tests](eased-fault-tests.md): Fault tests that had been eased.
+- [maintenance-times-itself](maintenance-times-itself.md): The maintenance drill timed its own queue.
+- [overload-seed-drains-late](overload-seed-drains-late.md): An overload's backlog drained a second too late.
+- [rollback-plot-fences-its-liars](rollback-plot-fences-its-liars.md): The simulator's rollback fenced its own liars.
+- [seeds-miss-the-second-certificate](seeds-miss-the-second-certificate.md): Some seeds of `forks` never reached their second certificate.
+- [set-ups-left-to-chance](set-ups-left-to-chance.md): Two tests left their set-ups to chance.
+- [simulated-start](simulated-start.md): A simulated node heard messages before its start had returned.
+- [test-depends-on-a-logger](test-depends-on-a-logger.md): A test failed after a command had run in its JVM.

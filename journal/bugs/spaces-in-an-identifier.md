@@ -1,0 +1,19 @@
+# A pacs.008 was paid twice if only the spaces in an identifier differed
+
+**Found by** a model-run test of the clients, on real processes.
+
+**How it showed.** With no UETR, an `EndToEndId` of `INV  12` was paid, and then the same message with `INV 12`. Both had the same seal.
+
+**Cause.** The content takes a run of spaces as one, and the derived id does not.
+
+**Fix.** All spacings compete for one id, that of the tidy spacing. The tidy one pays under it. Any other first takes it with a cancel that names its own id, and pays only once that is certified (`Spacings`).
+The ledger gives an id to one operation, so one spacing pays. The others stay `PDNG`, `spaced_otherwise`. That holds [within a message](respaced-twin.md) too.
+
+**Not chosen.** Paying every spacing under the tidy id would change a published id. A cancel of that id would then stop nothing, and a gateway that has yet to upgrade would pay an exact resend again.
+
+**Test.** `SpacedIdentifiersTest`, on real processes. Seven of its cases failed before.
+
+**Cost.** A request with surplus spaces waits for one more certificate, and each such transaction adds a cancel. A respaced copy does not get the first status. A new payment is not paid either if its identifiers, `MsgId` included, are another request's but for spaces.
+
+**Open.** An earlier release paid surplus spaces without taking the tidy id. Its id is a hash of a spacing that a tidied copy no longer shows, so that copy pays. This could be cured in part. Looking up the id of each spacing would find it: 30 for `INV 12`, but too many where there are several gaps, and for every new transaction with a gap. So would an index of the seals in the bank's feed, for what 2.0.0 paid. Neither was built, for lack of time to measure the cost.
+`norIsWhatAnEarlierReleasePaidWithSurplusSpacesPaidWithoutThem` is expected to fail.
