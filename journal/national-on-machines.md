@@ -15,6 +15,12 @@ After the first runs, and the changes that they led to:
 5. Which of the batch's tick, the block's interval and the accounts' root is worth shortening on the reference deployment?
 6. What are the figures of the whole national deployment, and of the reference one in turn with 3.0.0, through an upgrade and with messages?
 
+For the release:
+
+7. Does locking on every third block lengthen the waits while six members are up?
+8. With which settings does the Fabric-X orderer do best at the reference's distances? Seven parties fill one machine.
+9. What are the final build's figures on both deployments, in turn with 3.0.0, the baseline and that orderer?
+
 ## The machines
 
 Virtual machines of 8 cores, one for each member and standby, and ten for the gateways of all 1,000 banks, with the load inside
