@@ -278,10 +278,40 @@ def search_covers(without: str) -> tuple[bool, str]:
     return explore(Cover(), cover_steps, cover_flaw, lambda state: (state.uetr, state.aside) == ("cover", "announcement"))
 
 
+class Naming(NamedTuple):
+    """One return that quotes a TxId, which the payments "a" and "b" have. Its id comes from one of them, or its text."""
+    credits: str = ""
+    used: frozenset[tuple[str, str]] = frozenset()  # an id, and "paid", "rejected" or the id that it points to
+    sent: frozenset[tuple[str, str]] = frozenset()  # the same, which may be ordered at any later time
+
+
+NAMING_WEAKENINGS = {"pointer": "a return takes its payment's id without pointing to it"}
+
+
+def search_names(without: str) -> tuple[bool, str]:
+    def naming_steps(state: Naming) -> Iterator[Naming]:
+        used = dict(state.used)
+        yield state._replace(credits="ab"[:len(state.credits) + 1])
+        yield from (state._replace(used=state.used | {each}) for each in state.sent if each[0] not in used)
+        if used.get("text") in ("a", "b"):
+            yield from (state._replace(sent=state.sent | {(used["text"], end)}) for end in ("paid", "rejected"))
+        elif not state.credits:
+            yield state._replace(sent=state.sent | {("text", "rejected")})
+        elif "text" not in used:
+            for fitting in state.credits:
+                yield state._replace(sent=state.sent | {(fitting, "paid") if without else ("text", fitting)})
+
+    def naming_flaw(state: Naming) -> str | None:
+        ends = sorted(end for _, end in state.used if end in ("paid", "rejected"))
+        return "a return is " + " and ".join(ends) if len(ends) > 1 else None
+
+    return explore(Naming(), naming_steps, naming_flaw, lambda state: ("b", "paid") in state.used)
+
+
 def main() -> int:
     is_sound = True
     for title, run, weakenings in (("messages", search, WEAKENINGS), ("returns", search_returns, RETURN_WEAKENINGS),
-                                   ("covers", search_covers, COVER_WEAKENINGS)):
+                                   ("covers", search_covers, COVER_WEAKENINGS), ("names", search_names, NAMING_WEAKENINGS)):
         holds, said = run("")
         print(f"{title}: {said}", flush=True)
         is_sound &= holds

@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -102,6 +103,11 @@ final class Credits {
         return store.fatesOf(id);
     }
 
+    /// The payments from and to this bank that have a UETR, and would have this id without it.
+    List<Fate> fatesAliased(UUID alias) {
+        return store.fatesNamed(Seal.shortName(alias));
+    }
+
     boolean hasLapsed(Ticket ticket) {
         return readMs > ticket.deadlineMs();
     }
@@ -126,7 +132,7 @@ final class Credits {
     void remember(Fate unpaid) {
         List<Fate> known = store.fatesOf(unpaid.id());
         if (known.stream().noneMatch(fate -> fate.payer() == unpaid.payer()))
-            store.write(Map.of(unpaid.id(), with(known, unpaid)), saved);
+            store.write(Map.of(unpaid.id(), with(known, unpaid)), List.of(), saved);
     }
 
     private void ask() {
@@ -158,16 +164,21 @@ final class Credits {
 
     private void take(ProvenPage page, int restarts) {
         var changed = new LinkedHashMap<UUID, List<Fate>>();
+        var named = new ArrayList<FateStore.Named>();
         for (FeedEntry entry : page.entries(0)) {
-            if (entry.event() != FeedEntry.Event.TRANSFER || !entry.payee()) continue;
+            boolean isTransfer = entry.event() == FeedEntry.Event.TRANSFER;
+            if (isTransfer)
+                Seal.shortNameIn(entry.reference())
+                        .ifPresent(name -> named.add(new FateStore.Named(name, Fate.ofCredit(entry))));
+            if (!entry.payee() || !(isTransfer || entry.event() == FeedEntry.Event.HOLD_POSTED)) continue;
             Fate credit = Fate.ofCredit(entry);
             List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
             changed.put(credit.id(), with(known, credit));
-            listener.credited(credit, known, Seal.isAccepted(entry.reference()), page.timeMs());
+            listener.credited(credit, known, isTransfer && Seal.isAccepted(entry.reference()), page.timeMs());
         }
         next = new Position(page.throughHeight() + 1, restarts);
         saved = new Position(Math.min(next.height(), listener.owedHeight()), restarts);
-        store.write(changed, saved);
+        store.write(changed, named, saved);
         readMs = page.timeMs();
         hasCaughtUp |= page.reachesTheEnd();
         listener.advanced();

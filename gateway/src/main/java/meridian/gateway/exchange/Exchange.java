@@ -89,7 +89,7 @@ public final class Exchange {
         verdicts = new Verdicts(gateway, loop, desk);
         courier = new Courier(gateway, loop, post, keys, spool);
         notices = new Notices(gateway, loop, post, desk.credits(), tray, spool);
-        originals = new Originals(gateway, loop, desk.credits(), store);
+        originals = new Originals(gateway, loop, desk.credits());
         returns = new Returns(gateway, loop, originals, courier);
     }
 
@@ -214,7 +214,6 @@ public final class Exchange {
             Ticket ticket = vouchers.issue(payee, pay.id(), pay.instruction().amount(), seal, deadlineMs);
             Ticket.Ref ref = ticket.ref();
             refs.put(position, ref);
-            originals.remember(pay.instruction().identity(), pay.id());
             byte[] offer = Note.encode(new Note.Offer(
                     pay.id(),
                     Seal.keyIdOf(seal.reference()).orElseThrow(),

@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import meridian.protocol.operation.Reference;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
@@ -14,7 +15,7 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// What is proven to have become of one bank's id, as far as the payee is concerned.
+/// What is proven to have become of one bank's id, as far as its payee is concerned.
 ///
 /// @param account that was credited, or null
 /// @param debited the number of the payer's account, or 0 if none was
@@ -34,19 +35,21 @@ public record Fate(
         implements Writable {
     private static final int MAX_TEXT_BYTES = 64;
 
-    static Fate ofCredit(FeedEntry credit) {
-        int payer = credit.counterparty().bank();
+    /// Of either side of a transfer or a posted hold. A hold is never what was offered, whatever its reference.
+    static Fate ofCredit(FeedEntry moved) {
+        AccountId from = moved.payee() ? moved.counterparty() : moved.account();
+        Reference seal = moved.event() == FeedEntry.Event.TRANSFER ? moved.reference() : Reference.NONE;
         return new Fate(
-                payer,
-                credit.id(),
-                Ticket.Ref.of(payer, credit.id(), credit.reference(), credit.amount()),
-                credit.amount(),
+                from.bank(),
+                moved.id(),
+                Ticket.Ref.of(from.bank(), moved.id(), seal, moved.amount()),
+                moved.amount(),
                 Verdict.PAID,
-                credit.account(),
-                credit.counterparty().number(),
-                Seal.keyIdOf(credit.reference()).isPresent(),
-                credit.height(),
-                credit.index());
+                moved.payee() ? moved.account() : moved.counterparty(),
+                from.number(),
+                Seal.keyIdOf(seal).isPresent(),
+                moved.height(),
+                moved.index());
     }
 
     static Fate unpaid(Ticket ticket, long amount, Verdict verdict, long height, int index) {
@@ -55,6 +58,10 @@ public record Fate(
 
     public boolean isCredit() {
         return account != null;
+    }
+
+    boolean isCreditTo(int bank) {
+        return account != null && account.bank() == bank;
     }
 
     Return.Credit credit() {

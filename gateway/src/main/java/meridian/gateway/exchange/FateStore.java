@@ -5,10 +5,16 @@ import java.util.Map;
 import java.util.UUID;
 import meridian.client.Feed;
 
-/// A payee's index of its credits, and of the offers that it has seen end, by id. It may lose its latest writes or all
-/// of
-/// them, but never an earlier one alone. The credits are then read from the feed again.
+/// A bank's index of its credits and of the offers that it has seen end, by id, and of the payments from and to it by
+/// their short names. It may lose its latest writes or all of them, but never an earlier one alone. The payments are
+/// then read from the feed again.
 public interface FateStore {
+    /// Bounds what another bank can make a look-up cost.
+    int MOST_OF_A_NAME = 256;
+
+    /// A payment, and the short name in its seal.
+    record Named(long name, Fate fate) {}
+
     /// Where to go on reading the feed.
     record Position(long height, int restarts) {
         public static final Position START = new Position(1, Feed.PRESENT);
@@ -19,14 +25,10 @@ public interface FateStore {
     /// At most one for each paying bank.
     List<Fate> fatesOf(UUID id);
 
-    void write(Map<UUID, List<Fate>> fates, Position position);
+    /// The first [#MOST_OF_A_NAME] in the ledger's order.
+    List<Fate> fatesNamed(long name);
 
-    /// Of the bank's own payments with this `Identity.alias`. Any of them may be forgotten.
-    default List<UUID> uetrsOf(UUID alias) {
-        return List.of();
-    }
-
-    default void writeUetrs(UUID alias, List<UUID> uetrs) {}
+    void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position);
 
     void clear();
 }

@@ -1,5 +1,9 @@
 package meridian.gateway.exchange;
 
+import meridian.protocol.agent.CutOver;
+import meridian.gateway.iso.Return;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -20,89 +24,70 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
-/// Finds the payments that a bank's messages quote. Any thread may call it, and a future fails as a [Gateway]'s read
-/// does.
-record Originals(Gateway gateway, Loop loop, Credits credits, FateStore store) {
-    /// Notes the UETR of a payment of this bank, for a request that quotes only its `TxId`.
-    void remember(Identity sent, UUID uetr) {
-        UUID alias = sent.alias(gateway.genesis().roster());
-        if (alias == null) return;
-        loop.post(() -> {
-            List<UUID> known = store.uetrsOf(alias);
-            // Two are enough to show that it is ambiguous.
-            if (known.isEmpty()) store.writeUetrs(alias, List.of(uetr));
-            else if (!known.contains(uetr)) store.writeUetrs(alias, List.of(known.getFirst(), uetr));
-        });
-    }
-
-    /// What other banks have done under its id. If none has credited this one, that holds at the newest height.
-    CompletableFuture<List<Fate>> fatesOf(Original quoted, Duration timeout) {
+/// Finds the payments that a bank's messages quote, by the ledger alone, so each of its gateways finds the same. A quote
+/// means what has its id or its place. A `TxId` also means each payment with a UETR whose seal has its short name.
+///
+/// Any thread may call it, and a future fails as a [Gateway]'s read does.
+record Originals(Gateway gateway, Loop loop, Credits credits) {
+    /// The credits to this bank that it may mean, at the newest height.
+    CompletableFuture<List<Return.Credit>> creditsOf(Original quoted, Duration timeout) {
         return idsOf(quoted, quoted.ids(gateway.genesis().roster()), timeout)
-                .thenCompose(ids -> fatesOf(ids, timeout))
+                .thenCompose(ids -> meantBy(quoted, ids, timeout))
                 .thenApply(fates -> fates.stream()
-                        .filter(fate -> quoted.mayBeAt(fate.place()))
+                        .filter(fate -> fate.isCreditTo(gateway.bank()))
+                        .map(Fate::credit)
                         .toList());
     }
 
-    /// By the bank's own use of the id, or by what the bank that is asked has done with it here.
+    /// Of a payment of this bank, or of one that the bank that is asked has made or offered to it.
     ///
     /// @param asked negative if there is none
     CompletableFuture<Pacs002.Entry> statusOf(StatusRequest request, Settler settler, int asked, Duration timeout) {
-        CompletableFuture<Optional<Pacs002.Entry>> direct = statusById(request, settler, asked, timeout);
-        UUID id = request.ids(gateway.genesis().roster()).stream().findFirst().orElse(null);
-        if (id == null || !request.mayLackUetr())
-            return direct.thenApply(found -> found.orElseGet(() -> request.unsettled(id)));
-        return direct.thenComposeAsync(
-                found -> {
-                    List<UUID> uetrs = store.uetrsOf(id);
-                    if (uetrs.isEmpty()) return completedFuture(found.orElseGet(() -> request.unsettled(id)));
-                    if (uetrs.size() > 1 || found.isPresent()) return completedFuture(request.ambiguous(id));
-                    return statusIfPaid(request, uetrs.getFirst(), settler, asked, timeout)
-                            .thenApply(paid -> paid.orElseGet(() -> request.unsettled(id)));
-                },
-                loop::post);
+        Original quoted = request.original();
+        List<UUID> named = request.ids(gateway.genesis().roster());
+        int other = asked == gateway.bank() ? -1 : asked;
+        return idsOf(quoted, named, timeout).thenCompose(ids -> settler.firstStored(ids, timeout)
+                .thenApply(stored -> stored.filter(own -> quoted.mayBeAt(own.place())))
+                .thenCombine(
+                        meantBy(quoted, other >= 0 || quoted.isByTxId() ? ids : List.of(), timeout),
+                        (own, fates) -> legsAmong(own, fates, ids, other))
+                .thenCompose(legs -> {
+                    int count = legs.fates.size() + (legs.own.isPresent() ? 1 : 0);
+                    if (count == 0) return completedFuture(request.unsettled(named.isEmpty() ? null : named.getFirst()));
+                    if (count > 1) return completedFuture(request.ambiguous(ids.getFirst()));
+                    if (legs.own.isPresent()) return statusOf(request, legs.own.get(), settler, timeout);
+                    Fate only = legs.fates.getFirst();
+                    return completedFuture(
+                            request.answer(only.id(), only.verdict(), only.amount(), only.place(), gateway.genesis()));
+                }));
     }
 
-    /// A rejection would prove nothing, since another gateway may have paid that `TxId` under another UETR.
-    private CompletableFuture<Optional<Pacs002.Entry>> statusIfPaid(
-            StatusRequest request, UUID uetr, Settler settler, int asked, Duration timeout) {
-        return settler.firstStored(List.of(uetr), timeout)
-                .thenApply(stored -> stored.filter(own -> own.outcome().isApplied()
-                                && own.operation() instanceof Operation.Transfer paid
-                                && (asked < 0
-                                        || asked == gateway.bank()
-                                        || asked == paid.to().bank()))
-                        .map(own -> request.answer(own, settler.keys(), gateway.genesis())));
+    /// What a request may mean: this bank's use of the id that it quotes, and all else.
+    private record Legs(Optional<Stored> own, List<Fate> fates) {}
+
+    /// A bank that passes a payment on has two legs under one name, and a cancel does not show whom it would have paid.
+    private Legs legsAmong(Optional<Stored> own, List<Fate> fates, List<UUID> ids, int other) {
+        boolean hasLegIn = fates.stream().anyMatch(fate -> fate.payer() == other);
+        Predicate<Stored> isOnward = used -> hasLegIn
+                && used.operation() instanceof Operation.Transfer paid
+                && paid.to().bank() != other;
+        Predicate<Fate> isOwnUnderUetr = fate ->
+                fate.payer() == gateway.bank() && !ids.contains(fate.id()) && (!hasLegIn || fate.isCreditTo(other));
+        return new Legs(
+                own.filter(isOnward.negate()),
+                fates.stream().filter(isOwnUnderUetr.or(fate -> fate.payer() == other)).toList());
     }
 
-    private CompletableFuture<Optional<Pacs002.Entry>> statusById(
-            StatusRequest request, Settler settler, int asked, Duration timeout) {
-        boolean mayBeCredit = asked >= 0 && asked != gateway.bank();
-        return idsOf(request.original(), request.ids(gateway.genesis().roster()), timeout)
-                .thenCompose(ids -> settler.firstStored(ids, timeout)
-                        .thenCombine(fatesOf(mayBeCredit ? ids : List.of(), timeout), (stored, fates) -> {
-                            Stored own = stored.filter(
-                                            each -> request.original().mayBeAt(each.place()))
-                                    .orElse(null);
-                            Fate other = fates.stream()
-                                    .filter(fate -> fate.payer() == asked
-                                            && request.original().mayBeAt(fate.place()))
-                                    .findFirst()
-                                    .orElse(null);
-                            if (other != null) return Optional.of(statusOf(request, other, own));
-                            return Optional.ofNullable(own)
-                                    .map(used -> request.answer(used, settler.keys(), gateway.genesis()));
-                        }));
-    }
-
-    /// A bank that passes a payment on has two legs under one UETR, and a cancel does not show whom it would have paid.
-    private Pacs002.Entry statusOf(StatusRequest request, Fate other, @Nullable Stored own) {
-        boolean isClear = own == null
-                || (own.operation() instanceof Operation.Transfer onward
-                        && onward.to().bank() != other.payer());
-        return isClear
-                ? request.answer(other.id(), other.verdict(), other.amount(), other.place(), gateway.genesis())
-                : request.ambiguous(other.id());
+    /// A rejection speaks for its `TxId` only while no copy has followed it. Before the switch, one left no trace.
+    private CompletableFuture<Pacs002.Entry> statusOf(
+            StatusRequest request, Stored own, Settler settler, Duration timeout) {
+        Pacs002.Entry status = request.answer(own, settler.keys(), gateway.genesis());
+        if (!status.verdict().isRejection() || !request.original().isByTxId()) return completedFuture(status);
+        CutOver cutOver = gateway.agents().cutOver();
+        if (cutOver == null || own.place().height() <= cutOver.height())
+            return completedFuture(request.unsettled(own.id()));
+        return settler.firstStored(List.of(Stored.sequelTo(own.id()).id()), timeout)
+                .thenApply(sequel -> sequel.isPresent() ? request.ambiguous(own.id()) : status);
     }
 
     private CompletableFuture<Long> newest(Duration timeout) {
@@ -125,13 +110,15 @@ record Originals(Gateway gateway, Loop loop, Credits credits, FateStore store) {
         });
     }
 
-    private CompletableFuture<List<Fate>> fatesOf(List<UUID> ids, Duration timeout) {
+    private CompletableFuture<List<Fate>> meantBy(Original quoted, List<UUID> ids, Duration timeout) {
         if (ids.isEmpty()) return completedFuture(List.of());
         return newest(timeout)
                 .thenComposeAsync(newest -> credits.onceRead(newest, timeout), loop::post)
                 .thenApplyAsync(
-                        _ -> ids.stream()
-                                .flatMap(id -> credits.fatesOf(id).stream())
+                        _ -> Stream.concat(
+                                        ids.stream().flatMap(id -> credits.fatesOf(id).stream()),
+                                        quoted.isByTxId() ? credits.fatesAliased(ids.getFirst()).stream() : Stream.of())
+                                .filter(fate -> quoted.mayBeAt(fate.place()))
                                 .toList(),
                         loop::post);
     }

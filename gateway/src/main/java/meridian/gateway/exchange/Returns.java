@@ -1,5 +1,7 @@
 package meridian.gateway.exchange;
 
+import meridian.gateway.iso.Stored;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -114,7 +116,7 @@ final class Returns {
 
         CompletableFuture<Settlement> settle() {
             return originals
-                    .fatesOf(sent.original(), timeLeft())
+                    .creditsOf(sent.original(), timeLeft())
                     .thenComposeAsync(this::identify, request.settler.executor())
                     .thenComposeAsync(this::obstacle, request.settler.executor())
                     .thenComposeAsync(this::settle, request.settler.executor())
@@ -130,24 +132,38 @@ final class Returns {
                     .thenApply(List::getFirst);
         }
 
-        /// Finds its credit, and takes its id from that. One that was rejected before there was any stays so.
-        private CompletableFuture<List<Return.Credit>> identify(List<Fate> fates) {
-            List<Return.Credit> credits =
-                    fates.stream().filter(Fate::isCredit).map(Fate::credit).toList();
+        /// Takes its id from the payment that it means, and gives the credits under that payment's id. If its text gives
+        /// another id, that first gets a pointer. So no copy goes elsewhere, whatever is credited later.
+        private CompletableFuture<List<Return.Credit>> identify(List<Return.Credit> credits) {
             if (credits.isEmpty()) return completedFuture(credits);
-            Return found = sent.of(credits.getFirst().id());
-            List<UUID> ids = Stream.of(found.id(), sent.id()).distinct().toList();
-            return request.settler.firstStored(ids, timeLeft()).thenApply(used -> {
+            return request.settler.firstStored(List.of(sent.id()), timeLeft()).thenCompose(used -> {
                 isUsed = used.isPresent();
-                if (used.isEmpty() || used.get().id().equals(found.id())) sent = found;
-                return credits;
+                if (used.isPresent()) return follow(used.get(), credits);
+                List<Return.Credit> fitting = fitting(credits);
+                List<UUID> ids = (fitting.isEmpty() ? credits : fitting)
+                        .stream().map(each -> sent.of(each.id()).id()).distinct().toList();
+                if (ids.size() > 1 || ids.contains(sent.id())) return completedFuture(credits);
+                return request.settler.point(sent.id(), ids.getFirst(), timeLeft()).thenCompose(_ -> identify(credits));
             });
         }
 
-        private CompletableFuture<Optional<Obstacle>> obstacle(List<Return.Credit> credits) {
-            List<Return.Credit> fitting = credits.stream()
+        private CompletableFuture<List<Return.Credit>> follow(Stored used, List<Return.Credit> credits) {
+            UUID id = requireNonNullElse(used.pointsTo(), used.id());
+            List<Return.Credit> meant =
+                    credits.stream().filter(each -> sent.of(each.id()).id().equals(id)).toList();
+            if (meant.isEmpty() || id.equals(sent.id())) return completedFuture(meant);
+            sent = sent.of(meant.getFirst().id());
+            return identify(meant);
+        }
+
+        private List<Return.Credit> fitting(List<Return.Credit> credits) {
+            return credits.stream()
                     .filter(each -> sent.obstacleTo(each, request.translator) == null)
                     .toList();
+        }
+
+        private CompletableFuture<Optional<Obstacle>> obstacle(List<Return.Credit> credits) {
+            List<Return.Credit> fitting = fitting(credits);
             if (fitting.size() == 1) credit = fitting.getFirst();
             Obstacle why = sent.obstacleAt(gateway.bank(), request.translator);
             if (why != null) return completedFuture(Optional.of(why));

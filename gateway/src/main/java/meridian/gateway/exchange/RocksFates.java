@@ -1,5 +1,9 @@
 package meridian.gateway.exchange;
 
+import org.rocksdb.RocksIterator;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -72,13 +76,14 @@ final class RocksFates implements FateStore, AutoCloseable {
     }
 
     @Override
-    public void write(Map<UUID, List<Fate>> fates, Position position) {
+    public void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position) {
         var _ = access(open -> {
             try (var batch = new WriteBatch()) {
                 for (var each : fates.entrySet())
                     batch.put(
                             keyOf(each.getKey()),
                             new Writer().list(each.getValue()).toBytes());
+                for (Named each : named) batch.put(keyOf(each), each.fate().encoded());
                 batch.put(
                         POSITION,
                         new Writer()
@@ -92,23 +97,32 @@ final class RocksFates implements FateStore, AutoCloseable {
     }
 
     @Override
-    public List<UUID> uetrsOf(UUID alias) {
-        return read(aliasKeyOf(alias), in -> in.list(in.remaining(), Ticket::readId), List.of());
-    }
-
-    @Override
-    public void writeUetrs(UUID alias, List<UUID> uetrs) {
-        var _ = access(open -> {
-            open.put(
-                    unlogged,
-                    aliasKeyOf(alias),
-                    new Writer().list(uetrs, Ticket::writeId).toBytes());
-            return uetrs;
+    public List<Fate> fatesNamed(long name) {
+        byte[] prefix = prefixOf(name).toBytes();
+        return access(open -> {
+            var fates = new ArrayList<Fate>();
+            try (RocksIterator rows = open.newIterator()) {
+                for (rows.seek(prefix); rows.isValid() && fates.size() < MOST_OF_A_NAME; rows.next()) {
+                    if (Arrays.mismatch(prefix, rows.key()) != prefix.length) break;
+                    fates.add(Reader.decode(rows.value(), Fate::read));
+                }
+                rows.status();
+            }
+            return fates;
         });
     }
 
-    private static byte[] aliasKeyOf(UUID alias) {
-        return Ticket.writeId(new Writer().u8(1), alias).toBytes();
+    /// It is longer than an id, so that no id lies among the keys that have it.
+    private static Writer prefixOf(long name) {
+        return new Writer().i64(0).u8(1).i64(name);
+    }
+
+    private static byte[] keyOf(Named named) {
+        byte[] place = ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                .putLong(named.fate().height())
+                .putInt(named.fate().index())
+                .array();
+        return prefixOf(named.name()).raw(place).toBytes();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import meridian.protocol.operation.Operation;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -236,10 +238,21 @@ final class Attempt {
                     weighed.put(i, stored.keySet());
                     if (decisions[i] instanceof Decision.Repeat(Settlement found)) settlements[i] = found;
                 })
+                .thenCompose(_ -> ledger.certified(sequelsBefore(decisions[i], stored.values())))
+.thenRun(() -> {})
                 .exceptionally(failure -> {
                     settlements[i] = unavailable(decisions[i].id(), failure);
                     return null;
                 });
+    }
+
+    private List<Operation> sequelsBefore(Decision decision, Collection<Stored> kindred) {
+        boolean pays = decision instanceof Decision.Pay || decision instanceof Decision.Accepted;
+        if (!pays || !decider.payers().hasSwitched()) return List.of();
+        return kindred.stream()
+                .filter(each -> !each.outcome().isApplied() && each.pointsTo() == null)
+                .map(each -> Stored.sequelTo(each.id()))
+                .toList();
     }
 
     /// Adds what an id holds, and what that points to.

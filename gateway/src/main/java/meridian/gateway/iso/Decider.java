@@ -112,8 +112,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         boolean neverChanges = identity.hasUetr()
                 && payers.isWhollyFixedAt(bank, identity.debtorAgent())
                 && payers.isWhollyFixedAt(bank, identity.payerAgent());
-        // With no stamp it waits for any proof at all.
-        return neverChanges ? Long.MIN_VALUE : Math.max(1, ageOf(identity).earliestMs());
+        // With no stamp it waits for any proof at all. So does one whose transfer has a short name after the switch.
+        if (!neverChanges) return Math.max(1, ageOf(identity).earliestMs());
+        return identity.withoutUetr().isNamed() ? 1 : Long.MIN_VALUE;
     }
 
     private Decision decide(Instruction sent, UUID id) {
@@ -122,7 +123,8 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         if (why != null) return new Decision.Wait(id, why);
         Hash content = payers.hasSwitched() ? sent.content() : sent.formerContent();
         why = payers.hasSwitched() && sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
-        if (why == null) return new Decision.Pay(id, content, sent);
+        if (why == null)
+ return new Decision.Pay(id, content, sent, payers.hasSwitched() ? sent.identity().alias(founders()) : null);
         return rejecting.rejects(why)
                 ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
                 : new Decision.Wait(id, why);

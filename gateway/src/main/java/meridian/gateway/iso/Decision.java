@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
@@ -19,7 +20,10 @@ public sealed interface Decision {
         Operation operation(Seal seal);
     }
 
-    record Pay(UUID id, Hash content, Instruction instruction) implements Write {
+    /// A transfer for which the payee's bank is not asked.
+    ///
+    /// @param alias see [Identity#alias]. Null before the switch of the rules
+    record Pay(UUID id, Hash content, Instruction instruction, @Nullable UUID alias) implements Write {
         @Override
         public Operation operation(Seal seal) {
             return new Operation.Transfer(
@@ -28,7 +32,7 @@ public sealed interface Decision {
                     requireNonNull(instruction.to()),
                     instruction.amount(),
                     instruction.deadlineMs(),
-                    seal.paying(instruction.variants().version()),
+                    seal.paying(instruction.variants().version(), alias),
                     false);
         }
     }
@@ -54,7 +58,7 @@ public sealed interface Decision {
                     to,
                     sent.amount(),
                     Math.min(sent.deadlineMs(), payByMs),
-                    seal.accepted(sent.variants().version()),
+                    seal.accepted(sent.variants().version(), pay.alias),
                     false);
         }
     }

@@ -91,7 +91,7 @@ public record Identity(
     }
 
     /// The id by which a message quotes it that leaves its UETR out. Null unless it has both that and a `TxId`.
-    public @Nullable UUID alias(Roster founders) {
+    @Nullable UUID alias(Roster founders) {
         return uetr == null || transactionId().isEmpty() ? null : withoutUetr().id(founders);
     }
 

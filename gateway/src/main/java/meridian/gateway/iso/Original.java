@@ -90,6 +90,13 @@ public record Original(
                 : Optional.empty();
     }
 
+    /// Whether only a `TxId` names it, which several transactions may have, with a UETR or with none.
+    public boolean isByTxId() {
+        return references.uetr().isEmpty()
+                && placeInLedger().isEmpty()
+                && !Identity.nameIn(references.transaction()).isEmpty();
+    }
+
     /// Unless it quotes another place. Two banks may use one id.
     public boolean mayBeAt(Place found) {
         return placeInLedger().stream().allMatch(found::equals);

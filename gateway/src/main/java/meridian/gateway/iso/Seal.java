@@ -1,5 +1,8 @@
 package meridian.gateway.iso;
 
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -16,7 +19,8 @@ import meridian.protocol.operation.Reference;
 /// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a
 /// guess at the message without the salt. In a rejection the tag also holds the reason, which a resend must get again.
 /// In a transfer it holds the schema's version, if the content depends on that, and whether the payee's bank has
-/// accepted it.
+/// accepted it. The transfer of a transaction with an [Identity#alias] ends in the *short name* of that, in place of
+/// some of the hash.
 ///
 /// @param salt in hexadecimal
 /// @param mask hides the payee's reason for a rejection: see [SaltKeys#maskOf]. It is 0 where that is not known
@@ -28,6 +32,9 @@ public record Seal(Reference reference, String salt, int mask) {
     private static final byte VERSIONED = 0x0A;
     private static final byte ACCEPTED = 0x0C;
     private static final byte REFUSED = 0x0D;
+    private static final byte NAMED = 0x0F;
+    private static final byte NAMED_AND_ACCEPTED = 0x10;
+    private static final int NAME_AT = Reference.MAX_BYTES - Long.BYTES;
     private static final Pattern CODE = Pattern.compile("[A-Z0-9]{1,4}");
     private static final int CODE_AT = Reference.MAX_BYTES - 4;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
@@ -47,13 +54,35 @@ public record Seal(Reference reference, String salt, int mask) {
     /// The reference of the transfer.
     ///
     /// @param version see [Variants]
-    Reference paying(int version) {
+    Reference paying(int version, @Nullable UUID alias) {
+        if (alias != null) return named(NAMED, version, alias);
         return version == 0 ? reference : tagged(VERSIONED, version);
     }
 
     /// The same, once the payee's bank has accepted it.
-    Reference accepted(int version) {
-        return tagged(ACCEPTED, version);
+    Reference accepted(int version, @Nullable UUID alias) {
+        return alias == null ? tagged(ACCEPTED, version) : named(NAMED_AND_ACCEPTED, version, alias);
+    }
+
+    private Reference named(byte kind, int version, UUID alias) {
+        return Reference.of(ByteBuffer.wrap(tagged(kind, version).bytes())
+                .putLong(NAME_AT, shortName(alias))
+                .array());
+    }
+
+    public static long shortName(UUID alias) {
+        return alias.getMostSignificantBits() ^ alias.getLeastSignificantBits();
+    }
+
+    /// Of a transfer's reference.
+    public static OptionalLong shortNameIn(Reference stored) {
+        return isNamed(stored)
+                ? OptionalLong.of(ByteBuffer.wrap(stored.bytes()).getLong(NAME_AT))
+                : OptionalLong.empty();
+    }
+
+    private static boolean isNamed(Reference stored) {
+        return hasTag(stored, NAMED) || hasTag(stored, NAMED_AND_ACCEPTED);
     }
 
     /// The reference of the cancel that follows the payee's rejection. Only the two banks can read the code in it.
@@ -92,18 +121,18 @@ public record Seal(Reference reference, String salt, int mask) {
 
     /// Whether a transfer's reference says that the payee's bank was asked.
     public static boolean isAccepted(Reference stored) {
-        return hasTag(stored, ACCEPTED);
+        return hasTag(stored, ACCEPTED) || hasTag(stored, NAMED_AND_ACCEPTED);
     }
 
     /// What is the same in every transfer that a seal binds, by whichever route it was paid.
     public static byte[] untagged(Reference stored) {
         byte[] bytes = stored.bytes();
-        return Arrays.copyOfRange(bytes, Math.min(Short.BYTES, bytes.length), bytes.length);
+        return Arrays.copyOfRange(bytes, Math.min(Short.BYTES, bytes.length), Math.min(NAME_AT, bytes.length));
     }
 
     private static boolean hasTag(Reference stored, byte kind) {
-        byte[] bytes = stored.bytes();
-        return bytes.length == Reference.MAX_BYTES && bytes[0] == kind;
+        String hex = stored.hex();
+        return hex.length() == 2 * Reference.MAX_BYTES && HexFormat.fromHexDigits(hex, 0, 2) == kind;
     }
 
     private Reference tagged(byte kind, int number) {
@@ -114,12 +143,12 @@ public record Seal(Reference reference, String salt, int mask) {
     /// Of a stored seal. It is 0 in all from before 3.0.0.
     static int versionIn(Reference stored) {
         byte[] bytes = stored.bytes();
-        return bytes[0] == VERSIONED || bytes[0] == ACCEPTED ? Byte.toUnsignedInt(bytes[1]) : 0;
+        return bytes[0] == VERSIONED || bytes[0] == ACCEPTED || isNamed(stored) ? Byte.toUnsignedInt(bytes[1]) : 0;
     }
 
     /// Whether a stored seal is this one, be it a transfer's or a rejection's.
     boolean matches(Reference stored) {
-        int end = hasTag(stored, REFUSED) ? CODE_AT : Reference.MAX_BYTES;
+        int end = hasTag(stored, REFUSED) ? CODE_AT : isNamed(stored) ? NAME_AT : Reference.MAX_BYTES;
         return Arrays.equals(reference.bytes(), Short.BYTES, end, stored.bytes(), Short.BYTES, end);
     }
 
@@ -134,8 +163,9 @@ public record Seal(Reference reference, String salt, int mask) {
         OptionalInt keyId = keyIdOf(reference);
         if (keyId.isEmpty() || salt.length != SALT_BYTES) return false;
         Seal seal = of(keyId.getAsInt(), salt, content);
+        if (isNamed(reference)) return seal.matches(reference);
         int version = versionIn(reference);
-        return reference.equals(seal.paying(version)) || reference.equals(seal.accepted(version));
+        return reference.equals(seal.paying(version, null)) || reference.equals(seal.accepted(version, null));
     }
 
     /// Empty if the reference is no seal.
@@ -145,6 +175,7 @@ public record Seal(Reference reference, String salt, int mask) {
         boolean isSeal = bytes.getShort() == TAG
                 || versionIn(reference) > 0
                 || isAccepted(reference)
+                || isNamed(reference)
                 || hasTag(reference, REFUSED)
                 || reasonIn(reference).isPresent();
         return isSeal ? OptionalInt.of(bytes.getInt()) : OptionalInt.empty();

@@ -99,6 +99,11 @@ public record Settler(
         return first;
     }
 
+    /// Completes once the first id is used, by a pointer to the second unless another came first. It fails likewise.
+    public CompletableFuture<?> point(UUID from, UUID to, Duration timeout) {
+        return calls(timeout).certified(List.of(Stored.pointer(from, to)));
+    }
+
     private LedgerCalls calls(Duration timeout) {
         return new LedgerCalls(gateway, nanoTime, executor, Await.DEFAULT, timeout);
     }

@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import meridian.protocol.operation.Reference;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import meridian.client.Answer;
@@ -22,10 +23,21 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
         return operation.id();
     }
 
-    /// Release 3.0.0 paid identifiers that have surplus spaces under an id of their own, and put this under the tidy
-    /// one. Null for anything else.
-    @Nullable
-    UUID pointsTo() {
+    /// Goes before a transfer that may be a copy of what was rejected under this id, since a request that quotes their
+    /// `TxId` may then mean either.
+    public static Operation sequelTo(UUID rejected) {
+        return new Operation.Cancel(Ids.ofSequel(rejected));
+    }
+
+    static Operation pointer(UUID from, UUID to) {
+        var bytes = ByteBuffer.allocate(POINTER_BYTES).put(POINTER);
+        bytes.putLong(to.getMostSignificantBits()).putLong(to.getLeastSignificantBits());
+        return new Operation.Cancel(from, Reference.of(bytes.array()));
+    }
+
+    /// The id that stands in for this one, or null. Release 3.0.0 paid identifiers that have surplus spaces under an id
+    /// of their own, and pointed to that from the tidy one. A return points from the id that its text gives.
+    public @Nullable UUID pointsTo() {
         if (!(operation instanceof Operation.Cancel cancel)) return null;
         var bytes = ByteBuffer.wrap(cancel.reference().bytes());
         if (bytes.remaining() != POINTER_BYTES || bytes.get() != POINTER) return null;

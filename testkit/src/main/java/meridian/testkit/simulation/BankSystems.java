@@ -1,5 +1,6 @@
 package meridian.testkit.simulation;
 
+import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -364,6 +365,7 @@ public final class BankSystems {
     /// It ends with its process, as a real one may.
     private static final class Fates implements FateStore {
         private final Map<UUID, List<Fate>> byId = new HashMap<>();
+        private final Set<FateStore.Named> byName = new LinkedHashSet<>();
 
         @Override
         public FateStore.Position position() {
@@ -376,13 +378,20 @@ public final class BankSystems {
         }
 
         @Override
-        public void write(Map<UUID, List<Fate>> fates, FateStore.Position position) {
+        public List<Fate> fatesNamed(long name) {
+            return byName.stream().filter(each -> each.name() == name).map(FateStore.Named::fate).limit(MOST_OF_A_NAME).toList();
+        }
+
+        @Override
+        public void write(Map<UUID, List<Fate>> fates, List<FateStore.Named> named, FateStore.Position position) {
             byId.putAll(fates);
+            byName.addAll(named);
         }
 
         @Override
         public void clear() {
             byId.clear();
+            byName.clear();
         }
     }
 }

@@ -1,5 +1,7 @@
 package meridian.testkit.simulation;
 
+import meridian.gateway.iso.Stored;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -92,15 +94,13 @@ record MessageDesk(World world, int bank) {
             var view = new AgentView(register, cutOver, AFTER_EVERY_DATE);
             var decider =
                     new Decider(new Payers(known.genesis(), known.roster(), view), bank, Rejecting.ALL, Past.ASSUMED);
-            if (decider.decide(instruction) instanceof Decision.Write write) {
-                var _ = world.checker()
-                        .banks()
-                        .submitted(
-                                bank,
-                                gateway.name() + " by message",
-                                write.operation(KEYS.seal(write.content())),
-                                Await.DEFAULT);
-            }
+            if (!(decider.decide(instruction) instanceof Decision.Write write)) continue;
+            Stream.concat(
+                            Stream.of(write.operation(KEYS.seal(write.content()))),
+                            decider.idsOf(instruction).stream().map(Stored::sequelTo))
+                    .forEach(operation -> {
+                        var _ = world.checker().banks().submitted(bank, gateway.name() + " by message", operation, Await.DEFAULT);
+                    });
         }
     }
 

@@ -35,122 +35,12 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/// What follows a payment, as two banks' systems see it: returns, recalls and requests for its status. Each test has
-/// accounts of its own.
-class ReturnsApiTest extends MessagesOverHttp {
-    private static final Path STORIES = Path.of("../../shared/iso20022/flows/samples");
-    private static final String FLOWS = "../flows/xsd/";
-    private static final String SUBJECT = "<Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg>";
-    private static final String STAMP = "2027-01-05T09:00:00Z";
-
-    @BeforeAll
-    void giveTwoBanksADefaultAccount() throws Exception {
-        ledger.stop(GATEWAY);
-        var settings = (ObjectNode) Json.parse(Files.readAllBytes(ledger.settingsOf(GATEWAY)));
-        settings.put("instant_limit_ms", 60_000)
-                .putArray("default_accounts")
-                .add("B01-99")
-                .add("B02-99");
-        Files.write(ledger.settingsOf(GATEWAY), Json.toBytes(settings));
-        ledger.start(GATEWAY);
-    }
-
-    private void wipeTheGateway() throws Exception {
-        ledger.wipe(GATEWAY);
-        Files.move(directory.resolveSibling(GATEWAY + ".lost"), directory.resolveSibling("lost-" + randomUUID()));
-    }
-
-    private static String pacs004(String messageId, String... parts) {
-        return """
-                <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr>
-                <GrpHdr><MsgId>%s</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>%d</NbOfTxs>
-                <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>%s</PmtRtr></Document>
-                """.formatted(messageId, Instant.now(), parts.length, String.join("", parts));
-    }
-
-    private static String part(String name, Object original, String amount, String... more) {
-        return "<TxInf>%s%s<RtrdIntrBkSttlmAmt Ccy='EUR'>%s</RtrdIntrBkSttlmAmt>%s</TxInf>"
-                .formatted(name.isEmpty() ? "" : tag("RtrId", name), quote(original), amount, String.join("", more));
-    }
-
-    private static String quote(Object original) {
-        return original instanceof UUID ? tag("OrgnlUETR", original) : original.toString();
-    }
-
-    private static String pacs028(Object... originals) {
-        return tag(
-                "FIToFIPmtStsReq",
-                Stream.of(originals).map(each -> tag("TxInf", quote(each))).collect(Collectors.joining()));
-    }
-
-    private static String camt056(String from, String to) {
-        return tag(
-                "FIToFIPmtCxlReq",
-                tag(
-                                "Assgnmt",
-                                tag("Id", "C&amp;1")
-                                        + tag("Assgnr", agent("Agt", from))
-                                        + tag("Assgne", agent("Agt", to)))
-                        + SUBJECT);
-    }
-
-    private static String tag(String name, Object content) {
-        return "<" + name + ">" + content + "</" + name + ">";
-    }
-
-    private static String agent(String role, String bank) {
-        return tag(role, tag("FinInstnId", member(bank)));
-    }
-
-    private String report(String bank, String xml) throws Exception {
-        Answer answer = post(bank, "/v1/messages", xml);
-        assertEquals(200, answer.status(), answer.text());
-        return answer.text();
-    }
-
-    private String send(String bank, String xml) throws Exception {
-        return String.join(", ", statusesWithReasons(report(bank, xml)));
-    }
-
-    private UUID pay(UUID id, String from, String to, String amount) throws Exception {
-        var _ = post(from.substring(0, 3), "/v1/pacs.008", pacs008("M", transaction(id, from, to, amount)));
-        return id;
-    }
-
-    /// It acknowledges nothing, so what it passes over comes again.
-    private JsonNode next(String bank, String type, Object text) throws Exception {
-        var found = new ArrayList<JsonNode>();
-        SmallLedger.await("a " + type + " in the inbox", () -> {
-            for (JsonNode message :
-                    ledger.asBank(bank, "/v1/inbox", null).json().path("messages")) {
-                if (Json.text(message, "type").equals(type)
-                        && message.toString().contains(text.toString())) found.add(message);
-            }
-            return !found.isEmpty();
-        });
-        return found.getFirst();
-    }
-
-    private static List<String> fields(JsonNode message, String... names) {
-        return Stream.of(names).map(name -> Json.text(message, name)).toList();
-    }
-
-    /// Offers a pacs.008 from B01, and has B02 answer it.
-    private String offerAndJudge(String sent, UUID id, String verdict) throws Exception {
-        var waiting = new FutureTask<>(() -> send("B01", sent));
-        Thread.startVirtualThread(waiting);
-        var _ = next("B02", "pacs.008", id);
-        var _ = send("B02", verdict);
-        return waiting.get();
-    }
-
-    private static String verdict(UUID id, String status, String more) {
-        return tag("FIToFIPmtStsRpt", tag("TxInfAndSts", quote(id) + tag("TxSts", status) + more));
-    }
-
+/// A pacs.004 pays back what was credited, once and never more.
+class ReturnsApiTest extends FollowUpsOverHttp {
     @Test
     void partsGoBackToTheAccountThatPaidUpToItsAmountAndArrive() throws Exception {
         UUID id = pay(randomUUID(), "B01-1", "B02-1", "100");
@@ -322,188 +212,9 @@ class ReturnsApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void aStatusRequestGetsWhatTheLedgerHoldsAfterTheGatewayIsWiped() throws Exception {
-        UUID paid = pay(randomUUID(), "B01-7", "B02-7", "5");
-        UUID declined = pay(randomUUID(), "B01-7", "B02-7", "5000");
-        UUID rejected = pay(randomUUID(), "B01-7", "B02-7", "0");
-        UUID refused = randomUUID();
-        UUID unsent = randomUUID();
-        String offer = pacs008("M", transaction(refused, "B01-7", "B02-7", "1"))
-                .replace(STAMP, Instant.now().toString());
-        assertEquals(
-                "RJCT AC04",
-                offerAndJudge(
-                        offer, refused, verdict(refused, "RJCT", tag("StsRsnInf", tag("Rsn", tag("Cd", "AC04"))))));
-        assertEquals("RJCT AM09", send("B02", pacs004("M", part("R", paid, "6"))));
-        wipeTheGateway();
-
-        String ofAnotherAmount = quote(paid) + tag("OrgnlTxRef", tag("IntrBkSttlmAmt", "6"));
-        assertEquals(
-                "ACSC, RJCT AM04, RJCT AM01, RJCT AC04, PDNG not_settled, PDNG other_amount",
-                send("B01", pacs028(paid, declined, rejected, refused, unsent, ofAnotherAmount)));
-        String ofReturn = tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlMsgNmId", "pacs.004.001.10"))
-                + tag("OrgnlTxId", "R")
-                + quote(paid);
-        assertEquals(
-                "ACSC, PDNG not_settled, RJCT AM09",
-                send(
-                        "B02",
-                        pacs028(
-                                quote(paid) + agent("InstdAgt", "B01"),
-                                quote(paid) + agent("InstdAgt", "B03"),
-                                ofReturn)));
-        assertEquals("PDNG not_settled", send("B03", pacs028(quote(paid) + agent("InstdAgt", "B01"))));
-        assertEquals("ACSC", send("B01", pacs028(pay(unsent, "B01-7", "B02-7", "1"))));
-    }
-
-    @Test
-    void aBankThatPassesAPaymentOnNeverGetsOneLegsStatusForTheOther() throws Exception {
-        UUID declined = pay(pay(randomUUID(), "B01-10", "B02-10", "5"), "B02-10", "B03-10", "5000");
-        UUID rejected = pay(pay(randomUUID(), "B01-10", "B02-10", "5"), "B02-10", "B03-10", "0");
-
-        assertEquals(
-                "ACSC, RJCT AM04, PDNG ambiguous_original, RJCT AM01",
-                send(
-                        "B02",
-                        pacs028(
-                                quote(declined) + agent("InstdAgt", "B01"), quote(declined) + agent("InstdAgt", "B03"),
-                                quote(rejected) + agent("InstdAgt", "B01"),
-                                        quote(rejected) + agent("InstdAgt", "B03"))));
-    }
-
-    @Test
-    void aRecallWaitsForItsBankAndIsDeliveredOnceItsSystemHasIt() throws Exception {
-        String recall = camt056("B01", "B03");
-        Answer first = post("B01", "/v1/messages", recall);
-        assertEquals("202 pending", first.status() + " " + first.field("status"));
-
-        assertEquals(List.of("B01", first.field("ref")), fields(next("B03", "camt.056", "C&amp;1"), "from", "ref"));
-        SmallLedger.await(
-                "its delivery",
-                () -> post("B01", "/v1/messages", recall).field("status").equals("delivered"));
-        assertFalse(ledger.asBank("B02", "/v1/inbox?timeout_ms=0", null).text().contains("C&amp;1"));
-    }
-
-    private static String pacs009(UUID id, String from) {
-        return pacs008(
-                        "M",
-                        tag(
-                                "CdtTrfTxInf",
-                                tag("PmtId", tag("EndToEndId", "E") + tag("UETR", id))
-                                        + "<IntrBkSttlmAmt Ccy='EUR'>8</IntrBkSttlmAmt>" + agent("Dbtr", "B03")
-                                        + tag("DbtrAcct", tag("Id", account(from))) + agent("Cdtr", "B02")))
-                .replace("pacs.008", "pacs.009")
-                .replace("FIToFICstmrCdtTrf", "FICdtTrf")
-                .replace(STAMP, Instant.now().toString());
-    }
-
-    @Test
-    void aBankThatHasNeverUsedMessagesGetsWhatNeedsNoVerdict() throws Exception {
-        UUID paid = pay(randomUUID(), "B02-12", "B03-12", "3");
-        wipeTheGateway();
-        assertEquals("ACSC", send("B03", pacs004("M", part("R", paid, "3"))));
-        String recall = post("B03", "/v1/messages", camt056("B03", "B02")).field("ref");
-        UUID id = randomUUID();
-        assertEquals("ACSC", send("B03", pacs009(id, "B03-12")));
-
-        assertEquals(List.of("8.00", "B02-99"), fields(next("B02", "pacs.009", id), "amount", "account"));
-        assertEquals(List.of("3.00"), fields(next("B02", "pacs.004", paid), "amount"));
-        assertEquals(List.of("B03"), fields(next("B02", "camt.056", recall), "from"));
-        try (Stream<Path> files = Files.walk(directory.resolveSibling(GATEWAY), 2)) {
-            assertEquals(
-                    2,
-                    files.filter(file -> file.toString().matches(".*/credits[^/]*"))
-                            .count(),
-                    "B01 has no index");
-        }
-    }
-
-    @Test
-    void aTransferBetweenBanksNeedsNoVerdictAndPaysOnce() throws Exception {
-        UUID id = randomUUID();
-        String sent = pacs009(id, "B03-8");
-        assertEquals("PDNG not_settled", send("B02", pacs028(id)));
-
-        assertEquals("ACSC", send("B03", sent));
-        assertEquals("ACSC", send("B03", sent.replace(">M<", ">N<")));
-        assertEquals("RJCT AM05", send("B03", pacs008("M", transaction(id, "B03-8", "B02-99", "8"))));
-        JsonNode told = next("B02", "pacs.009", id);
-        assertEquals(List.of("B03", "8.00", "B02-99", "ACSC"), fields(told, "from", "amount", "account", "status"));
-        assertEquals(List.of("B03"), select(Json.text(told, "xml"), FLOWS + "pacs.009.001.08", "//Dbtr", "."));
-        assertEquals(403, post("B01", "/v1/messages", sent).status());
-        for (String foreign : List.of(
-                sent.replace("B03-8", "B02-8").replace("B03", "B01"),
-                sent.replace("</Cdtr>", "</Cdtr>" + tag("CdtrAcct", tag("Id", account("B01-8")))))) {
-            String from = foreign.contains("B03") ? "B03" : "B01";
-            assertEquals(
-                    from.equals("B01") ? "RJCT AC02" : "RJCT AC03",
-                    send(from, foreign.replace(id.toString(), randomUUID().toString())));
-        }
-        assertEquals("992.00", balance("B03-8"));
-    }
-
-    @Test
-    void aRejectedAnnouncementLeavesItsUetrToItsCover() throws Exception {
-        for (String route : List.of("/v1/messages", "/v1/pacs.008")) {
-            UUID id = randomUUID();
-            String direct = pacs008("M", transaction(id, "B03-13", "B02-13", "8"));
-            String announcement = direct.replace("CLRG", "COVE");
-            assertEquals(
-                    List.of("RJCT AG03"),
-                    statusesWithReasons(post("B03", route, announcement).text()));
-
-            assertEquals("ACSC", send("B03", pacs009(id, "B03-13")));
-            assertEquals("ACSC", send("B03", pacs009(id, "B03-13")));
-            assertEquals("RJCT AG03", send("B03", announcement));
-            assertTrue(report("B03", announcement).contains("this id has already applied"));
-            assertEquals("RJCT AM05", send("B03", direct));
-            assertEquals("ACSC", send("B03", pacs028(id)));
-        }
-        assertEquals("984.00", balance("B03-13"));
-    }
-
-    private static String byTxId(String name) {
-        return tag("OrgnlTxId", name) + tag("OrgnlTxRef", tag("IntrBkSttlmDt", "2027-01-05") + agent("DbtrAgt", "B03"));
-    }
-
-    private static String withTxId(String sent, String name) {
-        return sent.replace("<UETR>", tag("TxId", name) + "<UETR>")
-                .replace("</IntrBkSttlmAmt>", "</IntrBkSttlmAmt>" + tag("IntrBkSttlmDt", "2027-01-05"));
-    }
-
-    @Test
-    void aStatusRequestByTxIdNeverDeniesAPaymentThatHadAUetr() throws Exception {
-        String unfunded = withTxId(pacs009(randomUUID(), "B03-14"), "gained").replace(">8<", ">8000<");
-        assertEquals("RJCT AM04", send("B03", unfunded.replaceFirst("<UETR>.*</UETR>", "")));
-        for (String name : List.of("once", "twice", "twice", "gained"))
-            assertEquals("ACSC", send("B03", withTxId(pacs009(randomUUID(), "B03-14"), name)));
-        ledger.stop(GATEWAY);
-        ledger.start(GATEWAY);
-
-        assertEquals(
-                "ACSC, PDNG ambiguous_original, PDNG ambiguous_original",
-                send("B03", pacs028(byTxId("once"), byTxId("twice"), byTxId("gained"))));
-        wipeTheGateway();
-        assertEquals("PDNG unknown_without_uetr", send("B03", pacs028(byTxId("once"))));
-    }
-
-    @Test
-    @KnownBug("RJCT NOOR")
     void aPaymentThatHadAUetrIsReturnedByItsTxId() throws Exception {
         assertEquals("ACSC", send("B03", withTxId(pacs009(randomUUID(), "B03-15"), "T15")));
-        String status = send("B02", pacs004("M", part("R", byTxId("T15"), "1")));
-        ExpectedFailure.promise(() -> assertEquals("ACSC", status));
-    }
-
-    @Test
-    @KnownBug("RJCT AM04")
-    void aGatewayThatDidNotSendItKnowsThatARejectedTxIdWasPaidUnderAUetr() throws Exception {
-        String sent = withTxId(pacs009(randomUUID(), "B03-17"), "T17");
-        assertEquals("RJCT AM04", send("B03", sent.replace(">8<", ">8000<").replaceFirst("<UETR>.*</UETR>", "")));
-        assertEquals("ACSC", send("B03", sent));
-        wipeTheGateway();
-        String status = send("B03", pacs028(byTxId("T17")));
-        ExpectedFailure.promise(() -> assertEquals("PDNG ambiguous_original", status));
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", byTxId("T15"), "1"))));
     }
 
     @Test
@@ -515,7 +226,6 @@ class ReturnsApiTest extends MessagesOverHttp {
     }
 
     @Test
-    @KnownBug("RJCT NOOR")
     void aPostedHoldIsReturned() throws Exception {
         UUID id = randomUUID();
         String hold = "{'kind':'hold','id':'%s','from':'B01-18','to':'B02-18','amount':'1','expires_ms':%d}"
@@ -528,98 +238,25 @@ class ReturnsApiTest extends MessagesOverHttp {
         assertEquals(
                 "applied",
                 post("B02", "/v1/operations", posting.replace('\'', '"')).field("status"));
-        String status = send("B02", pacs004("M", part("R", id, "1")));
-        ExpectedFailure.promise(() -> assertEquals("ACSC", status));
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1"))));
     }
 
     @Test
-    void aMalformedMessageGetsItsCauseAndMovesNothing() throws Exception {
-        UUID id = pay(randomUUID(), "B01-9", "B02-9", "10");
-        String good = part("R", id, "1");
-        var causes = new LinkedHashMap<String, String>();
-        causes.put(pacs004("M", good, part("S", id, "-1")), "TxInf/RtrdIntrBkSttlmAmt is '-1'");
-        causes.put(pacs004("M", good, part("S", tag("OrgnlUETR", "x"), "1")), "OrgnlUETR is not a UUID");
-        causes.put(pacs004("M", good, part("S", tag("OrgnlTxId", "T"), "1")), "names no payment");
-        causes.put(pacs004("M", good, part("S".repeat(36), id, "1")), "RtrId is longer");
-        causes.put(pacs004("M", good, tag("TxInf", quote(id))), "RtrdIntrBkSttlmAmt is missing");
-        causes.put(pacs004("M", good).replace("<NbOfTxs>1", "<NbOfTxs>2"), "NbOfTxs is 2");
-        causes.put(pacs004("M", good).replace("</Document>", ""), "not well-formed");
-        causes.put(pacs004("M", good).replace("PmtRtr", "Other"), "holds one PmtRtr");
-        causes.put(pacs004("M"), "has no TxInf");
-        causes.put(tag("PmtRtr", good), "GrpHdr is missing");
-        causes.put(tag("Both", pacs004("M", good) + pacs028(id)), "mixed_messages");
-        causes.put(tag("Both", pacs004("M", good) + "<LqdtyCdtTrf/>"), "this is a camt.050");
-        causes.put(pacs028(), "has no TxInf");
-        causes.put(pacs028(""), "names no payment");
-        causes.put(camt056("B02", "B77"), "unknown_bank");
-        causes.put(camt056("B02", "B01").replace(SUBJECT, ""), "Undrlyg is missing");
-        causes.put(camt056("B02", "B01").replace(SUBJECT, "<Undrlyg/>"), "names no payment");
-        causes.put(camt056("B02", "B01").replace("OrgnlTxId", "CxlId"), "names no payment");
-        causes.put(camt056("B02", "B01").replace("OrgnlTxId", "OrgnlUETR"), "not a UUID");
-        causes.put("<FICdtTrf/>", "has no CdtTrfTxInf");
-        for (var cause : causes.entrySet()) {
-            Answer answer = post("B02", "/v1/messages", cause.getKey());
-            assertTrue(
-                    answer.status() == 400 && answer.text().contains(cause.getValue()),
-                    cause.getValue() + ": " + answer.text());
-        }
-        assertEquals(403, post("B02", "/v1/messages", camt056("B03", "B01")).status());
-        assertEquals("1010.00", balance("B02-9"));
-    }
-
-    /// A public sample with this ledger's banks, currency and time, a new UETR and amounts of 3.
-    private static String story(String file, UUID id, String payer, String payee) throws Exception {
-        return Files.readString(STORIES.resolve(file + ".xml"))
-                .replaceAll("(<(\\w+:)?(Orgnl)?UETR>)[^<]+", "$1" + id)
-                .replaceAll("(<(\\w+:)?CreDtTm>)[^<]+", "$1" + Instant.now())
-                .replaceAll("Ccy=\"...\">[^<]+", "Ccy=\"EUR\">3")
-                .replaceAll("(?s)<ClrSysId>.*?</ClrSysId>", "")
-                .replaceAll(
-                        "<((?:\\w+:)?)BICFI>(" + payer + "|" + payee + ")</[^>]+>",
-                        "<$1ClrSysMmbId><$1MmbId>$2</$1MmbId></$1ClrSysMmbId>")
-                .replace(">" + payer + "<", ">B01<")
-                .replace(">" + payee + "<", ">B02<");
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "011104238, 021040078, a1-fedwire-pacs.008 a2-fedwire-camt.029 a3-fedwire-pacs.004",
-        "011104238, 021040078, b1-fedwire-pacs.008 b2-fedwire-pacs.028",
-        "CHASUS33XXX, ANBTUS44XXX, c1-cbpr-pacs.008 c3-cbpr-pacs.004",
-        "MYMBGB2LXXX, INGBROBUXXX, d2-cbpr-camt.056 d3-cbpr-camt.029",
-        "BOFSGB2L, BSCHESMM, e2-cbpr-pacs.009-cover",
-        "BOFSGB2L, AAKRDK22, f-cbpr-pacs.009",
-        "234567891, 000000032, k-rtp-camt.056",
-        "000000010, 234567891, l-rtp-camt.029",
-        "991000009, 992000008, m1-fednow-pacs.008 m5-fednow-pacs.028 m3-fednow-camt.056 m4-fednow-pacs.004"
-    })
-    void thePublicStoriesPlay(String payer, String payee, String files) throws Exception {
-        assumeTrue(Files.isDirectory(STORIES), "the public samples are not beside the checkout");
+    void aReturnByTxIdKeepsItsAnswerWhateverIsPaidUnderThatLater() throws Exception {
+        String early = pacs004("M", part("early", byTxId("T19"), "1"));
+        String timely = pacs004("M", part("R", byTxId("T19"), "5"));
+        assertEquals("RJCT NOOR", send("B02", early));
         UUID id = randomUUID();
-        assertEquals("PDNG not_settled", send("B02", pacs028(id)));
-        for (String file : files.split(" ", -1)) {
-            String xml = story(file, id, payer, payee);
-            String type = file.split("-", -1)[2];
-            boolean isReply = type.equals("pacs.004") || type.equals("camt.029");
-            String from = isReply ? "B02" : "B01";
-            String to = isReply ? "B01" : "B02";
-            switch (type) {
-                case "pacs.008" -> assertEquals("ACSC", offerAndJudge(xml, id, verdict(id, "ACCP", "")));
-                case "pacs.028" -> assertEquals("ACSC", send(from, xml));
-                case "pacs.004", "pacs.009" -> {
-                    assertEquals("ACSC", send(from, xml), file);
-                    assertEquals(List.of("3.00", to + "-99"), fields(next(to, type, id), "amount", "account"));
-                }
-                default ->
-                    assertEquals(
-                            List.of(from),
-                            fields(
-                                    next(
-                                            to,
-                                            type,
-                                            post(from, "/v1/messages", xml).field("ref")),
-                                    "from"));
-            }
-        }
+        assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T19", 19, "8")));
+        assertEquals("RJCT NOOR", send("B03", timely));
+        assertEquals("ACSC", send("B02", timely));
+        assertTrue(report("B02", pacs004("N", part("R", id, "1"))).contains("this id has already applied"));
+        assertEquals("RJCT AM09", send("B02", pacs004("N", part("S", id, "4"))));
+        assertEquals("ACSC", sendUnasked("B03", withBothNames(randomUUID(), "T19", 19, "8")));
+        wipeTheGateway();
+
+        assertEquals(List.of("RJCT NOOR", "ACSC"), List.of(send("B02", early), send("B02", timely)));
+        assertEquals("PDNG ambiguous_original", send("B02", pacs004("M", part("late", byTxId("T19"), "1"))));
+        assertEquals("989.00", balance("B03-19"));
     }
 }
