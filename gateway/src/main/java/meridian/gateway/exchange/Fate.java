@@ -1,6 +1,5 @@
 package meridian.gateway.exchange;
 
-import meridian.protocol.operation.Reference;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
@@ -9,6 +8,7 @@ import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;

@@ -1,9 +1,5 @@
 package meridian.gateway.exchange;
 
-import meridian.protocol.agent.CutOver;
-import meridian.gateway.iso.Return;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -11,20 +7,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.core.Gateway;
-import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.Stored;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
-import org.jspecify.annotations.Nullable;
 
-/// Finds the payments that a bank's messages quote, by the ledger alone, so each of its gateways finds the same. A quote
+/// Finds the payments that a bank's messages quote, by the ledger alone, so each of its gateways finds the same. A
+/// quote
 /// means what has its id or its place. A `TxId` also means each payment with a UETR whose seal has its short name.
 ///
 /// Any thread may call it, and a future fails as a [Gateway]'s read does.
@@ -46,20 +45,22 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
         Original quoted = request.original();
         List<UUID> named = request.ids(gateway.genesis().roster());
         int other = asked == gateway.bank() ? -1 : asked;
-        return idsOf(quoted, named, timeout).thenCompose(ids -> settler.firstStored(ids, timeout)
-                .thenApply(stored -> stored.filter(own -> quoted.mayBeAt(own.place())))
-                .thenCombine(
-                        meantBy(quoted, other >= 0 || quoted.isByTxId() ? ids : List.of(), timeout),
-                        (own, fates) -> legsAmong(own, fates, ids, other))
-                .thenCompose(legs -> {
-                    int count = legs.fates.size() + (legs.own.isPresent() ? 1 : 0);
-                    if (count == 0) return completedFuture(request.unsettled(named.isEmpty() ? null : named.getFirst()));
-                    if (count > 1) return completedFuture(request.ambiguous(ids.getFirst()));
-                    if (legs.own.isPresent()) return statusOf(request, legs.own.get(), settler, timeout);
-                    Fate only = legs.fates.getFirst();
-                    return completedFuture(
-                            request.answer(only.id(), only.verdict(), only.amount(), only.place(), gateway.genesis()));
-                }));
+        return idsOf(quoted, named, timeout)
+                .thenCompose(ids -> settler.firstStored(ids, timeout)
+                        .thenApply(stored -> stored.filter(own -> quoted.mayBeAt(own.place())))
+                        .thenCombine(
+                                meantBy(quoted, other >= 0 || quoted.isByTxId() ? ids : List.of(), timeout),
+                                (own, fates) -> legsAmong(own, fates, ids, other))
+                        .thenCompose(legs -> {
+                            int count = legs.fates.size() + (legs.own.isPresent() ? 1 : 0);
+                            if (count == 0)
+                                return completedFuture(request.unsettled(named.isEmpty() ? null : named.getFirst()));
+                            if (count > 1) return completedFuture(request.ambiguous(ids.getFirst()));
+                            if (legs.own.isPresent()) return statusOf(request, legs.own.get(), settler, timeout);
+                            Fate only = legs.fates.getFirst();
+                            return completedFuture(request.answer(
+                                    only.id(), only.verdict(), only.amount(), only.place(), gateway.genesis()));
+                        }));
     }
 
     /// What a request may mean: this bank's use of the id that it quotes, and all else.
@@ -75,7 +76,9 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
                 fate.payer() == gateway.bank() && !ids.contains(fate.id()) && (!hasLegIn || fate.isCreditTo(other));
         return new Legs(
                 own.filter(isOnward.negate()),
-                fates.stream().filter(isOwnUnderUetr.or(fate -> fate.payer() == other)).toList());
+                fates.stream()
+                        .filter(isOwnUnderUetr.or(fate -> fate.payer() == other))
+                        .toList());
     }
 
     /// A rejection speaks for its `TxId` only while no copy has followed it. Before the switch, one left no trace.

@@ -1,8 +1,7 @@
 package meridian.gateway.exchange;
 
-import meridian.gateway.iso.Stored;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -25,6 +23,7 @@ import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +131,8 @@ final class Returns {
                     .thenApply(List::getFirst);
         }
 
-        /// Takes its id from the payment that it means, and gives the credits under that payment's id. If its text gives
+        /// Takes its id from the payment that it means, and gives the credits under that payment's id. If its text
+        /// gives
         /// another id, that first gets a pointer. So no copy goes elsewhere, whatever is credited later.
         private CompletableFuture<List<Return.Credit>> identify(List<Return.Credit> credits) {
             if (credits.isEmpty()) return completedFuture(credits);
@@ -141,16 +141,22 @@ final class Returns {
                 if (used.isPresent()) return follow(used.get(), credits);
                 List<Return.Credit> fitting = fitting(credits);
                 List<UUID> ids = (fitting.isEmpty() ? credits : fitting)
-                        .stream().map(each -> sent.of(each.id()).id()).distinct().toList();
+                        .stream()
+                                .map(each -> sent.of(each.id()).id())
+                                .distinct()
+                                .toList();
                 if (ids.size() > 1 || ids.contains(sent.id())) return completedFuture(credits);
-                return request.settler.point(sent.id(), ids.getFirst(), timeLeft()).thenCompose(_ -> identify(credits));
+                return request.settler
+                        .point(sent.id(), ids.getFirst(), timeLeft())
+                        .thenCompose(_ -> identify(credits));
             });
         }
 
         private CompletableFuture<List<Return.Credit>> follow(Stored used, List<Return.Credit> credits) {
             UUID id = requireNonNullElse(used.pointsTo(), used.id());
-            List<Return.Credit> meant =
-                    credits.stream().filter(each -> sent.of(each.id()).id().equals(id)).toList();
+            List<Return.Credit> meant = credits.stream()
+                    .filter(each -> sent.of(each.id()).id().equals(id))
+                    .toList();
             if (meant.isEmpty() || id.equals(sent.id())) return completedFuture(meant);
             sent = sent.of(meant.getFirst().id());
             return identify(meant);

@@ -1,12 +1,12 @@
 package meridian.gateway.iso;
 
-import meridian.protocol.operation.Operation;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +25,7 @@ import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationsBuilder;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,9 @@ final class Attempt {
 
     /// By transaction, what stands in for paying it unasked.
     private final Map<Integer, Decision> heard = new ConcurrentHashMap<>();
+
+    /// By transaction, the seal of its offer, since the bank's secret may change before its verdict comes.
+    private final Map<Integer, Seal> offered = new ConcurrentHashMap<>();
 
     Attempt(Decider decider, SaltKeys keys, List<Instruction> instructions, LedgerCalls ledger) {
         this.decider = decider;
@@ -110,7 +114,7 @@ final class Attempt {
 
     private CompletableFuture<Void> askAndWrite(int i, Asking asking) {
         CompletableFuture<Decision> asked = decisions[i] instanceof Decision.Pay pay
-                ? ledger.offLoop(asking.ask(i, pay, keys.seal(pay.content())))
+                ? ledger.offLoop(asking.ask(i, pay, offered.computeIfAbsent(i, _ -> keys.seal(pay.content()))))
                 : completedFuture(decisions[i]);
         return asked.thenCompose(decision -> {
             decisions[i] = decision;
@@ -157,7 +161,7 @@ final class Attempt {
         var salts = new ArrayList<String>(some.size());
         for (int i : some) {
             var write = (Decision.Write) decisions[i];
-            Seal seal = keys.seal(write.content());
+            Seal seal = requireNonNullElseGet(offered.get(i), () -> keys.seal(write.content()));
             Set<UUID> known = weighed.getOrDefault(i, Set.of());
             for (UUID id : decider.idsOf(instructions.get(i))) {
                 if (!id.equals(write.id()) && !known.contains(id)) rivals.add(new Rival(salts.size(), id));
@@ -239,7 +243,7 @@ final class Attempt {
                     if (decisions[i] instanceof Decision.Repeat(Settlement found)) settlements[i] = found;
                 })
                 .thenCompose(_ -> ledger.certified(sequelsBefore(decisions[i], stored.values())))
-.thenRun(() -> {})
+                .thenRun(() -> {})
                 .exceptionally(failure -> {
                     settlements[i] = unavailable(decisions[i].id(), failure);
                     return null;

@@ -124,7 +124,8 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         Hash content = payers.hasSwitched() ? sent.content() : sent.formerContent();
         why = payers.hasSwitched() && sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
         if (why == null)
- return new Decision.Pay(id, content, sent, payers.hasSwitched() ? sent.identity().alias(founders()) : null);
+            return new Decision.Pay(
+                    id, content, sent, payers.hasSwitched() ? sent.identity().alias(founders()) : null);
         return rejecting.rejects(why)
                 ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
                 : new Decision.Wait(id, why);

@@ -1,12 +1,12 @@
 package meridian.gateway.iso;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
+import org.jspecify.annotations.Nullable;
 
 /// What a bank does about one transaction: see [Decider].
 public sealed interface Decision {
@@ -23,7 +23,11 @@ public sealed interface Decision {
     /// A transfer for which the payee's bank is not asked.
     ///
     /// @param alias see [Identity#alias]. Null before the switch of the rules
-    record Pay(UUID id, Hash content, Instruction instruction, @Nullable UUID alias) implements Write {
+    record Pay(
+            UUID id,
+            Hash content,
+            Instruction instruction,
+            @Nullable UUID alias) implements Write {
         @Override
         public Operation operation(Seal seal) {
             return new Operation.Transfer(

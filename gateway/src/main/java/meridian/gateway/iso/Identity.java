@@ -91,7 +91,8 @@ public record Identity(
     }
 
     /// The id by which a message quotes it that leaves its UETR out. Null unless it has both that and a `TxId`.
-    @Nullable UUID alias(Roster founders) {
+    @Nullable
+    UUID alias(Roster founders) {
         return uetr == null || transactionId().isEmpty() ? null : withoutUetr().id(founders);
     }
 

@@ -108,6 +108,10 @@ final class LedgerCalls {
         return gateway.submit(packed, rivals, turn, await, timeLeft()).thenApplyAsync(answers -> answers, executor);
     }
 
+    CompletableFuture<Answer> submit(Operation operation) {
+        return offLoop(gateway.submit(operation, timeLeft()));
+    }
+
     /// Submits operations in this order, and fails unless each gets a certified outcome, or another has its id.
     CompletableFuture<List<Answer>> certified(List<Operation> operations) {
         var all = new ArrayList<Answer>(operations.size());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// Decides whether the operation that the ledger holds under a transaction's id is that very transaction.
 record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
     /// Pending: the transfer was sealed with a secret that this gateway lacks.
-    private static final String SALT_KEY_MISSING = "salt_key_missing";
+    static final String SALT_KEY_MISSING = "salt_key_missing";
 
     /// Ends the reason of a transaction that cannot be compared, and may be what was paid under its id.
     private static final String ALREADY_APPLIED = ", but this id has already applied";

@@ -35,7 +35,20 @@ public final class SaltFile {
         } catch (StartupException e) {
             LOG.log(Level.INFO, "cannot write " + file + "; 'bank rotate-key payment' will, when it is needed");
         }
-        return new SaltKeys(secretsOf(bank, paymentKey));
+        return new SaltKeys(secretsOf(bank, paymentKey), secret -> add(file, secret));
+    }
+
+    /// Until the payment key is replaced, the ledger has the secret too.
+    private static void add(Path file, Hash secret) {
+        try {
+            var secrets = new LinkedHashSet<>(secretsIn(file, 0));
+            secrets.add(secret);
+            SecretFiles.replace(file, (linesOf(List.copyOf(secrets)) + "\n").getBytes(UTF_8));
+        } catch (IOException | StartupException e) {
+            LOG.log(
+                    Level.WARNING,
+                    "cannot add the bank's secret to " + file + "; copy that file from another gateway: " + e);
+        }
     }
 
     /// Makes the file if it is missing. Call it before the payment key is replaced.

@@ -3,6 +3,8 @@ package meridian.gateway.iso;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
@@ -12,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /// seals a resend as the first attempt was sealed, and none has to store anything.
 public final class SaltKeys {
     private record Key(int id, Hash secret) {
+        static Key of(Hash secret) {
+            return new Key((int) (Sha256.of("pacs.008-key-id/1", secret).a() >>> Integer.SIZE), secret);
+        }
+
         Seal seal(Hash content) {
             Hash salt = Sha256.of("pacs.008-salt/1", out -> out.put(secret).put(content));
             Seal seal = Seal.of(id, Arrays.copyOf(salt.encoded(), Seal.SALT_BYTES), content);
@@ -25,17 +31,42 @@ public final class SaltKeys {
     }
 
     private final List<Key> keys;
+    private final Consumer<Hash> keep;
+    private final SaltDeposit deposit = new SaltDeposit(this);
+    private volatile Key sealing;
 
-    /// The first secret seals new transactions. The others only recognise resends.
+    /// The first secret seals new transactions, until the [SaltDeposit] gives another. All recognise resends.
     public SaltKeys(List<Hash> secrets) {
-        keys = secrets.stream()
-                .map(secret ->
-                        new Key((int) (Sha256.of("pacs.008-key-id/1", secret).a() >>> Integer.SIZE), secret))
-                .toList();
+        this(secrets, _ -> {});
+    }
+
+    /// @param keep saves a secret that was not among them
+    SaltKeys(List<Hash> secrets, Consumer<Hash> keep) {
+        this.keep = keep;
+        keys = new CopyOnWriteArrayList<>(secrets.stream().map(Key::of).toList());
+        sealing = keys.getFirst();
     }
 
     public Seal seal(Hash content) {
-        return keys.getFirst().seal(content);
+        return sealing.seal(content);
+    }
+
+    SaltDeposit deposit() {
+        return deposit;
+    }
+
+    List<Hash> secrets() {
+        return keys.stream().map(Key::secret).toList();
+    }
+
+    /// Seals with this one from now on.
+    synchronized void adopt(Hash secret) {
+        Key key = Key.of(secret);
+        if (!keys.contains(key)) {
+            keep.accept(secret);
+            keys.add(key);
+        }
+        sealing = key;
     }
 
     /// What only this bank can make of these terms, by the secret of that seal. Null if the secret is not here.

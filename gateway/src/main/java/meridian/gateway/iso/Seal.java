@@ -1,8 +1,5 @@
 package meridian.gateway.iso;
 
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -10,10 +7,13 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
 
 /// Binds a transaction's content to its transfer. The reference is a tag, the id of the key that the salt came from,
 /// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a

@@ -49,7 +49,7 @@ public record Settler(
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
-        return run(instructions, rejecting, await, timeout, attempt -> attempt.settle(turn));
+        return run(instructions, rejecting, false, await, timeout, attempt -> attempt.settle(turn));
     }
 
     /// The same, but it pays only what the payee's bank accepts. When the caller's patience ends, it answers with what
@@ -57,11 +57,13 @@ public record Settler(
     /// has, and goes on until the timeout.
     public CompletableFuture<List<Settlement>> askAndSettle(
             List<Instruction> instructions, Asking asking, Await await, Duration timeout, CompletionStage<?> patience) {
+        boolean makesOffers = !asking.equals(Asking.NOBODY);
         var begun = new AtomicReference<Attempt>();
-        CompletableFuture<List<Settlement>> answer = run(instructions, Rejecting.ALL, await, timeout, attempt -> {
-            begun.set(attempt);
-            return attempt.askAndSettle(asking);
-        });
+        CompletableFuture<List<Settlement>> answer =
+                run(instructions, Rejecting.ALL, makesOffers, await, timeout, attempt -> {
+                    begun.set(attempt);
+                    return attempt.askAndSettle(asking);
+                });
         var _ = patience.thenRunAsync(
                 () -> {
                     Attempt attempt = begun.get();
@@ -111,11 +113,15 @@ public record Settler(
     private CompletableFuture<List<Settlement>> run(
             List<Instruction> instructions,
             Rejecting rejecting,
+            boolean makesOffers,
             Await await,
             Duration timeout,
             Function<Attempt, CompletableFuture<List<Settlement>>> way) {
         var ledger = new LedgerCalls(gateway, nanoTime, executor, await, timeout);
         return upToDate(instructions, ledger)
+                .thenCompose(_ -> gateway.agents().cutOver() == null
+                        ? CompletableFuture.allOf()
+                        : keys.deposit().agree(gateway.post(), ledger, makesOffers))
                 .thenCompose(_ -> {
                     Payers payers = payersAt(gateway);
                     List<Agent> claimed = instructions.stream()

@@ -1,10 +1,10 @@
 package meridian.gateway.iso;
 
-import meridian.protocol.operation.Reference;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 
 /// What the ledger is certified to hold under one of a bank's ids.

@@ -199,7 +199,8 @@ class DeciderTest {
         UUID paid = spaced.identity().formerId();
         store(new Operation.Cancel(spaced.identity().tidyId(), new Reference("0b" + Ids.compact(paid))), false);
         store(
-                new Decision.Pay(paid, spaced.formerContent(), spaced, null).operation(KEYS.seal(spaced.formerContent())),
+                new Decision.Pay(paid, spaced.formerContent(), spaced, null)
+                        .operation(KEYS.seal(spaced.formerContent())),
                 false);
 
         for (String spacing : List.of("T 1", "T  1", "T   1")) {

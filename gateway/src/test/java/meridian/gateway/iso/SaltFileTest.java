@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
@@ -31,6 +32,19 @@ class SaltFileTest {
                 SaltFile.open("B01", Files.copy(key, spare.resolve("key"))).seal(CONTENT));
         assertEquals(seal, SaltFile.open("B01", newKeyIn(writer)).seal(CONTENT));
         assertNotEquals(seal, SaltFile.open("B02", key).seal(CONTENT));
+    }
+
+    @Test
+    void anAdoptedSecretSealsAndIsKeptBehindTheOwn(@TempDir Path folder) throws IOException {
+        var adopted = new Hash(5, 6, 7, 8);
+        SaltKeys keys = SaltFile.open("B01", newKeyIn(folder));
+        Hash own = keys.secrets().getFirst();
+        keys.adopt(adopted);
+
+        assertEquals(new SaltKeys(List.of(adopted)).seal(CONTENT), keys.seal(CONTENT));
+        assertEquals(
+                List.of(own, adopted),
+                SaltFile.open("B01", newKeyIn(folder)).secrets().subList(0, 2));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package meridian.testkit.simulation;
 
+import meridian.gateway.iso.SaltDeposit;
+import meridian.protocol.crypto.PublicKey;
 import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -64,10 +66,9 @@ public final class BankSystems {
     private static final int PAYER = 0;
 
     private static final int PAYEE = 20;
-    private static final SaltKeys KEYS = new SaltKeys(List.of(Hash.ZERO));
 
-    private record Life(Gateway core, Exchange exchange, Loop loop) {
-        Settler settler(SaltKeys keys) {
+    private record Life(Gateway core, Exchange exchange, Loop loop, SaltKeys keys) {
+        Settler settler() {
             return new Settler(core, keys, 0, null, loop::nanoTime, loop::post);
         }
     }
@@ -80,7 +81,8 @@ public final class BankSystems {
     private final Set<Offer> returned = new HashSet<>();
 
     private final Map<String, Life> lives = new HashMap<>();
-    private final Map<String, SaltKeys> ownKeys = new HashMap<>();
+    private final Map<String, Hash> ownSecrets = new HashMap<>();
+    private final Map<PublicKey, UUID> deposits = new HashMap<>();
 
     public BankSystems(Consortium consortium, Dice dice) {
         this.consortium = consortium;
@@ -96,7 +98,7 @@ public final class BankSystems {
             int bank = batch.header().bank();
             for (Operation operation : Operations.unpack(bank, batch.operations())) {
                 var used = new Offer(bank, operation.id());
-                if (!agreement.wasMade(used) && !returned.contains(used) && !claimsAReturn(bank, operation)) continue;
+                if (!agreement.wasMade(used) && !returned.contains(used) && !claimsAReturn(bank, operation) && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
@@ -119,11 +121,7 @@ public final class BankSystems {
 
     /// Before its first message.
     public void giveOwnSecret(SimGateway gateway, Hash secret) {
-        ownKeys.put(gateway.name(), new SaltKeys(List.of(secret)));
-    }
-
-    private SaltKeys keysOf(SimGateway gateway) {
-        return ownKeys.getOrDefault(gateway.name(), KEYS);
+        ownSecrets.put(gateway.name(), secret);
     }
 
     public Agreement agreement() {
@@ -167,7 +165,7 @@ public final class BankSystems {
                     var payments = translator(life.core, life.loop)
                             .translate(posted.document().messages());
                     return life.exchange
-                            .pay(life.settler(keysOf(gateway)), payments, posted.cuttings(), Await.DEFAULT, timeout)
+                            .pay(life.settler(), payments, posted.cuttings(), Await.DEFAULT, timeout)
                             .thenApply(settled -> Map.entry(
                                     settled.settlements().getFirst().answer(),
                                     settled.entries(payments).toList().getFirst()));
@@ -199,7 +197,7 @@ public final class BankSystems {
         call(
                 gateway,
                 life -> life.exchange.giveBack(
-                        life.settler(keysOf(gateway)),
+                        life.settler(),
                         translator(life.core, life.loop),
                         returns,
                         posted.cuttings(),
@@ -231,7 +229,7 @@ public final class BankSystems {
         call(
                 gateway,
                 life -> life.exchange
-                        .statusOf(life.settler(keysOf(gateway)), translator(life.core, life.loop), request, timeout)
+                        .statusOf(life.settler(), translator(life.core, life.loop), request, timeout)
                         .thenApply(Pacs002.Entry::verdict)
                         .exceptionallyCompose(failure -> failure.getCause() instanceof UnavailableException
                                 ? completedFuture(Verdict.pending("unavailable"))
@@ -312,10 +310,7 @@ public final class BankSystems {
     }
 
     private void heard(String who, Offer offer, Verdict verdict) {
-        // It says that the payment was made, so it must agree with those who hear so.
-        if (!ownKeys.isEmpty() && verdict.detail().equals("paid_under_another_ref"))
-            agreement.heard(who, offer, "ACSC");
-        else if (!verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
+        if (!verdict.status().equals("PDNG")) agreement.heard(who, offer, verdict.status());
     }
 
     private <T> void call(SimGateway gateway, Function<Life, CompletableFuture<T>> request, Consumer<T> then) {
@@ -332,9 +327,12 @@ public final class BankSystems {
 
     private Life lifeOf(SimGateway gateway) {
         Gateway core = gateway.core();
+        if (core.post().signer().isAvailable())
+ deposits.computeIfAbsent(core.post().signer().key(), _ -> SaltDeposit.idAt(core.post()));
         Life life = lives.get(gateway.name());
         if (life != null && life.core.equals(core)) return life;
         Loop loop = gateway.loop("messages");
+        var keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
         life = new Life(
                 core,
                 new Exchange(
@@ -343,9 +341,9 @@ public final class BankSystems {
                         dice.fork(),
                         new Fates(),
                         gateway.spool(),
-                        keysOf(gateway),
+                        keys,
                         () -> translator(core, loop)),
-                loop);
+                loop, keys);
         lives.put(gateway.name(), life);
         life.exchange.start();
         return life;

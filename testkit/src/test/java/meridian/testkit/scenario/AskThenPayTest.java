@@ -130,7 +130,7 @@ class AskThenPayTest {
     }
 
     @Test
-    void aPaymentThatGatewaysWithTwoSecretsOfferIsCreditedUnderOneRefAndTheOtherSaysSo() {
+    void aPaymentThatGatewaysWithTwoSecretsOfferIsPaidByEitherTicket() {
         SimGateway payerSpare = consortium.bank(0).addSpare();
         SimGateway payeeSpare = consortium.bank(PAYEE).addSpare();
         systems.giveOwnSecret(payerSpare, new Hash(1, 2, 3, 4));
@@ -140,18 +140,17 @@ class AskThenPayTest {
         consortium.runFor(Duration.ofMillis(100));
         systems.send(payerSpare, offer, message, LONG, _ -> {});
         Ticket second = next(payeeSpare, Delivery.Offered.class).ticket();
-        assertNotEquals(first.ref(), second.ref());
         systems.judge(payeeSpare, second, "");
 
         Fate paid = next(payeeSpare, Delivery.Ended.class).fate();
         Fate copy = await(then -> systems.ask(payeeSpare, first, then));
-        assertEquals(List.of(second.ref(), Verdict.PAID), List.of(paid.ref(), paid.verdict()));
-        assertEquals(Verdict.rejected("AM05", "paid_under_another_ref"), copy.verdict());
-        assertEquals(paid.height(), copy.height());
+        assertEquals(List.of(first.ref(), Verdict.PAID), List.of(paid.ref(), paid.verdict()));
+        assertEquals(paid, copy);
+        payer.start();
+        assertEquals(Verdict.PAID, sendAndWait(payer, offer, message));
     }
 
     @Test
-    @KnownBug("it has two refs")
     void aPaymentHasOneRefWhateverThePayersSecret() {
         SimGateway spare = consortium.bank(0).addSpare();
         systems.giveOwnSecret(spare, new Hash(1, 2, 3, 4));
@@ -163,7 +162,7 @@ class AskThenPayTest {
         systems.send(spare, offer, message, LONG, _ -> {});
         Ticket second = next(payee, Delivery.Offered.class).ticket();
 
-        ExpectedFailure.promise(() -> assertEquals(first.ref(), second.ref(), "it has two refs"));
+        assertEquals(first.ref(), second.ref());
     }
 
     @Test
@@ -313,10 +312,11 @@ class AskThenPayTest {
                 .network()
                 .drop(envelope -> envelope.message() instanceof PostMessage.Carry carry
                         && envelope.isTo(carry.bank() == 0 ? spare : payee));
+        Ticket first = offered();
         var slow = consortium
                 .network()
                 .hold(envelope -> envelope.isFrom(payer) && envelope.carries(ClientMessage.Submit.class));
-        systems.judge(payee, offered(), "");
+        systems.judge(payee, first, "");
         systems.send(other, twin, copy, LONG, _ -> {});
         Ticket second = next(spare, Delivery.Offered.class).ticket();
         if (isWriterLost) payee.wipe();
