@@ -65,10 +65,9 @@ public final class SaltDeposit {
         return Box.of(access).id;
     }
 
-    /// Completes once the keys seal with the bank's secret. It fails as [LedgerCalls] do.
-    ///
-    /// @param mayDeposit otherwise only a deposit counts that this gateway knows of, so that no payment waits for
-    one
+    /// Completes once the keys seal with the bank's secret, and fails as [LedgerCalls] do. Unless it may deposit, only
+    /// a
+    /// deposit counts that this gateway knows of, so that no payment waits for one.
     CompletableFuture<Void> agree(PostAccess access, LedgerCalls ledger, boolean mayDeposit) {
         if (access.signer().key().equals(agreedUnder) || ledger.isSuspended()) return CompletableFuture.allOf();
         Box own;

@@ -1,8 +1,5 @@
 package meridian.testkit.simulation;
 
-import meridian.gateway.iso.SaltDeposit;
-import meridian.protocol.crypto.PublicKey;
-import java.util.LinkedHashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -12,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +37,7 @@ import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Route;
+import meridian.gateway.iso.SaltDeposit;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
@@ -47,6 +46,7 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
@@ -98,7 +98,10 @@ public final class BankSystems {
             int bank = batch.header().bank();
             for (Operation operation : Operations.unpack(bank, batch.operations())) {
                 var used = new Offer(bank, operation.id());
-                if (!agreement.wasMade(used) && !returned.contains(used) && !claimsAReturn(bank, operation) && !deposits.containsValue(used.id())) continue;
+                if (!agreement.wasMade(used)
+                        && !returned.contains(used)
+                        && !claimsAReturn(bank, operation)
+                        && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
@@ -328,22 +331,16 @@ public final class BankSystems {
     private Life lifeOf(SimGateway gateway) {
         Gateway core = gateway.core();
         if (core.post().signer().isAvailable())
- deposits.computeIfAbsent(core.post().signer().key(), _ -> SaltDeposit.idAt(core.post()));
+            deposits.computeIfAbsent(core.post().signer().key(), _ -> SaltDeposit.idAt(core.post()));
         Life life = lives.get(gateway.name());
         if (life != null && life.core.equals(core)) return life;
         Loop loop = gateway.loop("messages");
         var keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
         life = new Life(
                 core,
-                new Exchange(
-                        core,
-                        loop,
-                        dice.fork(),
-                        new Fates(),
-                        gateway.spool(),
-                        keys,
-                        () -> translator(core, loop)),
-                loop, keys);
+                new Exchange(core, loop, dice.fork(), new Fates(), gateway.spool(), keys, () -> translator(core, loop)),
+                loop,
+                keys);
         lives.put(gateway.name(), life);
         life.exchange.start();
         return life;
@@ -377,7 +374,11 @@ public final class BankSystems {
 
         @Override
         public List<Fate> fatesNamed(long name) {
-            return byName.stream().filter(each -> each.name() == name).map(FateStore.Named::fate).limit(MOST_OF_A_NAME).toList();
+            return byName.stream()
+                    .filter(each -> each.name() == name)
+                    .map(FateStore.Named::fate)
+                    .limit(MOST_OF_A_NAME)
+                    .toList();
         }
 
         @Override

@@ -1,7 +1,5 @@
 package meridian.testkit.simulation;
 
-import meridian.gateway.iso.Stored;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.client.Await;
 import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decider.Past;
@@ -26,6 +25,7 @@ import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -99,7 +99,9 @@ record MessageDesk(World world, int bank) {
                             Stream.of(write.operation(KEYS.seal(write.content()))),
                             decider.idsOf(instruction).stream().map(Stored::sequelTo))
                     .forEach(operation -> {
-                        var _ = world.checker().banks().submitted(bank, gateway.name() + " by message", operation, Await.DEFAULT);
+                        var _ = world.checker()
+                                .banks()
+                                .submitted(bank, gateway.name() + " by message", operation, Await.DEFAULT);
                     });
         }
     }

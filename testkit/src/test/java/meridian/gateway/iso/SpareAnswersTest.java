@@ -79,7 +79,8 @@ class SpareAnswersTest {
     }
 
     private Operation transferOf(Instruction sent) {
-        return new Decision.Pay(sent.identity().formerId(), sent.content(), sent, null).operation(keys.seal(sent.content()));
+        return new Decision.Pay(sent.identity().formerId(), sent.content(), sent, null)
+                .operation(keys.seal(sent.content()));
     }
 
     private List<Answer> atTheSpare(List<Instruction> sent, Duration timeout) {

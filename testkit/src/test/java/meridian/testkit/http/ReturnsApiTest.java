@@ -3,41 +3,23 @@ package meridian.testkit.http;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
-import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
-import static meridian.testkit.iso.IsoDocuments.statusesWithReasons;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import meridian.protocol.json.Json;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
-import meridian.testkit.http.SmallLedger.Answer;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 /// A pacs.004 pays back what was credited, once and never more.
 class ReturnsApiTest extends FollowUpsOverHttp {

@@ -2,7 +2,6 @@ package meridian.testkit.scenario;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,8 +19,6 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.roster.Role;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.BankSystems;
 import meridian.testkit.simulation.Consortium;
