@@ -57,7 +57,7 @@ public final class ExpectedFailure implements InvocationInterceptor {
         });
         if (!verdict.isGiven) throw new AssertionError("put the last assertion inside ExpectedFailure.promise");
         if (verdict.failure == null)
-            throw new AssertionError("the bug no longer shows: remove @KnownBug, and its line in the README");
+            throw new AssertionError("the bug no longer shows: remove @KnownBug, and its line in the known issues");
         for (Throwable cause = verdict.failure; cause != null; cause = cause.getCause()) {
             if (String.valueOf(cause.getMessage()).contains(words)) return;
         }
