@@ -1,20 +1,16 @@
 package meridian.client;
 
-import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedPage;
-import meridian.protocol.proof.FeedSection;
+import meridian.protocol.proof.PackedEntries;
 
 /// A page of the feed with what proves it. It may begin below `fromHeight`.
 public record ProvenPage(long fromHeight, FeedPage page, Anchor anchor) {
     /// Those from this index of its first height on.
     public List<FeedEntry> entries(int fromIndex) {
-        var entries = new ArrayList<FeedEntry>();
-        for (FeedSection section : page.sections()) entries.addAll(section.entries());
-        entries.removeIf(e -> e.height() < fromHeight || (e.height() == fromHeight && e.index() < fromIndex));
-        return entries;
+        return new PackedEntries(page.sections(), fromHeight, fromIndex);
     }
 
     public long throughHeight() {

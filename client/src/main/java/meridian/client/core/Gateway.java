@@ -352,8 +352,9 @@ public final class Gateway implements Receiver {
                 minHeight,
                 roster().banks().size() > Roster.FEW_BANKS,
                 (floor, deadline) -> engine.reads
-                        .feed(fromHeight, fromIndex, floor, hasCaller, deadline)
-                        .thenCompose(page -> engine.rosters.named(page, deadline)));
+                        .provenPage(fromHeight, floor, deadline)
+                        .thenCompose(page -> engine.rosters.named(page, deadline))
+                        .thenCompose(page -> engine.reads.feed(page, fromIndex, floor, hasCaller, deadline)));
         boolean polls = !hasOwnFloor || minHeight == 0;
         return call(
                 timeout,

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
-import meridian.client.core.read.Balances;
+import meridian.client.core.read.Screen;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.Mailbox;
@@ -26,6 +26,7 @@ final class Mail {
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(5);
     private static final int PROOF_BYTES = 1024;
+    private static final int SECTION_BYTES = 64;
     private static final int STATEMENT_BYTES = 512;
 
     /// Calls and their timeouts wait behind no more than this many messages, however far a starved loop lags.
@@ -47,7 +48,7 @@ final class Mail {
     void offer(Peer.Node from, ClientMessage message) {
         if (message instanceof ClientMessage.Reply reply && !isAsked.test(reply.id())) return;
         if (message instanceof ClientMessage.Executed executed) sort(from, executed);
-        else urgent.add(from, Balances.screen(message));
+        else urgent.add(from, Screen.pass(message));
     }
 
     /// Older blocks' COMMITs ride in the frame of the OUTCOME that callers are waiting for, and cost more than it does.
@@ -97,6 +98,12 @@ final class Mail {
             case ClientMessage.Polled _ -> 0;
             case ClientMessage.Reply(var _, var handovers, var _, Finding.Balance(var proofs))
             when handovers.isEmpty() -> (long) PROOF_BYTES * proofs.size();
+            case ClientMessage.Reply(var _, var handovers, var anchor, Finding.Feed(var page))
+            when handovers.isEmpty() -> {
+                long bytes = PROOF_BYTES + anchor.encoded().length;
+                for (var section : page.sections()) bytes += SECTION_BYTES + section.packed().size();
+                yield bytes;
+            }
             case ClientMessage.Relay relay -> relay.letter().size();
             default -> message.encoded().length;
         };

@@ -69,6 +69,22 @@ public final class FeedEntries {
         entries.addEndOfBlock(effects, banks);
     }
 
+    /// Whether more than a section's time follows this position.
+    static boolean hasEntry(byte[] packed, int at) {
+        return packed.length - at > Long.BYTES;
+    }
+
+    static long indexOf(byte[] packed, int at) {
+        return BigEndian.getLong(packed, at) >>> Integer.SIZE;
+    }
+
+    /// Of the two accounts of the entry that begins at this position.
+    static int higherBank(byte[] packed, int at) {
+        return Math.max(
+                AccountId.bankOf(BigEndian.getLong(packed, at + ACCOUNT)),
+                AccountId.bankOf(BigEndian.getLong(packed, at + COUNTERPARTY)));
+    }
+
     /// Where the entry that begins at this position ends.
     static int endOfEntry(byte[] packed, int at) {
         int reference = at + TAIL + (packed[at + EVENT] == Event.HOLD_PLACED.ordinal() ? Long.BYTES : 0);

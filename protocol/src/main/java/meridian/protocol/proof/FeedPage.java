@@ -56,11 +56,21 @@ public record FeedPage(int bank, FeedHead start, List<FeedSection> sections, End
     /// Whether the sections hold every entry of [#bank] from `fromHeight` to the commit's height, and nothing false.
     /// They may begin earlier. The caller checks the bank and the commit's certificate.
     public boolean isCompleteFrom(long fromHeight, Commit commit) {
+        return beginsBy(fromHeight) && leadsTo(commit);
+    }
+
+    /// The half of [#isCompleteFrom] that depends on the question.
+    public boolean beginsBy(long fromHeight) {
+        return start.height() < Math.max(1, fromHeight);
+    }
+
+    /// The other half, which hashes every section.
+    public boolean leadsTo(Commit commit) {
         // With no section, nothing would bind a head in a block to this bank or to its stated height.
         if (sections.isEmpty() && end instanceof InBlock) return false;
         FeedHead head = start;
         for (FeedSection section : sections) head = section.extend(bank, head);
-        return start.height() < Math.max(1, fromHeight) && end.proves(bank, head, commit);
+        return end.proves(bank, head, commit);
     }
 
     public static FeedPage read(Reader in) {

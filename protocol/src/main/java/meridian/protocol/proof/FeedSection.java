@@ -1,12 +1,10 @@
 package meridian.protocol.proof;
 
-import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Operations;
-import meridian.protocol.wire.BigEndian;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -26,18 +24,18 @@ public record FeedSection(long height, Bytes packed) implements Writable {
             (Limits.BLOCK_BYTES / DECISION_BYTES + Effects.MAX_EXPIRED + 2) * HOLD_END_BYTES;
 
     public List<FeedEntry> entries() {
-        var entries = new ArrayList<FeedEntry>();
-        long timeMs = timeMs();
-        for (var in = new Reader(packed.array()); in.remaining() > Long.BYTES; )
-            entries.add(FeedEntry.read(in, height, timeMs));
-        return entries;
+        return new PackedEntries(List.of(this), height, 0);
     }
 
-    private long timeMs() {
+    /// The highest index of a bank that an entry names, or 0.
+    public int highestBank() {
         byte[] bytes = packed.array();
-        int at = 0;
-        while (bytes.length - at > Long.BYTES) at = FeedEntries.endOfEntry(bytes, at);
-        return bytes.length - at == Long.BYTES ? BigEndian.getLong(bytes, at) : FeedEntry.NO_TIME;
+        int highest = 0;
+        for (int at = 0, end; FeedEntries.hasEntry(bytes, at); at = end) {
+            end = FeedEntries.endOfEntry(bytes, at);
+            highest = Math.max(highest, FeedEntries.higherBank(bytes, at));
+        }
+        return highest;
     }
 
     /// The bank's head after these entries.

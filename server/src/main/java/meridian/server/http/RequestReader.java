@@ -3,6 +3,7 @@ package meridian.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -39,6 +40,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     /// What a connection may hold undecoded as part of its seat: a read, with the TLS record before it.
     private static final int FREE_HELD_BYTES = 2 * READ_BYTES;
+
+    /// Of costly answers. Linux would take 4 MB for each connection, all to be made for a caller that may never read.
+    private static final long UNSENT_BYTES = 64 << 10;
 
     private final Routes routes;
     private final HttpLimits limits;
@@ -201,6 +205,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (isKnown) current.chargeOverhead();
         else countUncharged();
         holdsBackTheNext |= current.isCostly();
+        if (current.isCostly()) channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
         manner = asked;
         if (awaitsContinue) responses.sendContinue();
     }

@@ -11,7 +11,6 @@ import meridian.client.core.trust.EarlyCertificates;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.Queries;
-import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.operation.AccountId;
@@ -59,18 +58,6 @@ public final class Balances {
         this.loop = loop;
         this.certificates = certificates;
         this.queries = queries;
-    }
-
-    /// Turns a reply into a refusal unless each balance in it leads to its anchor. Every message from a node passes
-    /// through here before it reaches the loop.
-    public static ClientMessage screen(ClientMessage message) {
-        if (!(message instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Balance(var proofs))) {
-            return message;
-        }
-        Commit commit = reply.anchor().commit();
-        return proofs.stream().allMatch(proof -> proof.isIn(commit))
-                ? reply
-                : new ClientMessage.Unavailable(reply.id());
     }
 
     public CompletableFuture<BalanceProof> of(AccountId account, long minHeight, long deadlineNanos) {
@@ -167,7 +154,7 @@ public final class Balances {
         return proofs.stream().map(AccountProof::account).toList().equals(question.accounts());
     }
 
-    /// The paths have passed [#screen].
+    /// The paths have passed the [Screen].
     private @Nullable List<BalanceProof> check(Question.Balance question, Finding finding, Anchor anchor) {
         if (!(finding instanceof Finding.Balance(var proofs)) || anchor.commit().height() < question.minHeight())
             return null;

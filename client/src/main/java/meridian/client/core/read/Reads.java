@@ -183,18 +183,14 @@ public final class Reads implements Guests.Lookups {
     }
 
     public CompletableFuture<Feed> feed(
-            long fromHeight, int fromIndex, long minHeight, boolean hasCaller, long deadlineNanos) {
-        CompletableFuture<Feed> page = page(fromHeight, fromIndex, minHeight, deadlineNanos);
-        if (!hasCaller) return page;
-        return page.thenCompose(feed -> reach(Math.max(minHeight, feed.throughHeight()), deadlineNanos)
-                .thenApply(asOf -> new Feed(feed.entries(), feed.throughHeight(), asOf)));
+            ProvenPage page, int fromIndex, long minHeight, boolean hasCaller, long deadlineNanos) {
+        long through = page.throughHeight();
+        CompletableFuture<Long> known =
+                hasCaller ? reach(Math.max(minHeight, through), deadlineNanos) : completedFuture(certificates.height());
+        return known.thenApply(asOf -> new Feed(page.entries(fromIndex), through, asOf));
     }
 
-    private CompletableFuture<Feed> page(long fromHeight, int fromIndex, long minHeight, long deadlineNanos) {
-        return provenPage(fromHeight, minHeight, deadlineNanos)
-                .thenApply(page -> new Feed(page.entries(fromIndex), page.throughHeight(), certificates.height()));
-    }
-
+    /// No page reaches the loop unless it leads to its anchor: see [Screen].
     public CompletableFuture<ProvenPage> provenPage(long fromHeight, long minHeight, long deadlineNanos) {
         long leastState = floor.leastState(Math.max(minHeight, fromHeight - 1));
         var question = new Question.Feed(fromHeight, leastState);
@@ -203,7 +199,7 @@ public final class Reads implements Guests.Lookups {
             // A page must make progress, or a liar could hold the reader in place for ever.
             long least = page.end() instanceof FeedPage.InState ? leastState : fromHeight;
             long through = anchor.commit().height();
-            if (through < least || !page.isCompleteFrom(fromHeight, anchor.commit())) return null;
+            if (through < least || !page.beginsBy(fromHeight)) return null;
             return new ProvenPage(fromHeight, page, anchor);
         });
     }

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import meridian.client.Feed;
 import meridian.client.GatewayState;
+import meridian.client.ProvenPage;
 import meridian.client.UnavailableException;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Certificates;
@@ -23,7 +23,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
-import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.FeedSection;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.RosterPages;
 import meridian.protocol.proof.RosterProof;
@@ -141,14 +141,9 @@ public final class Rosters {
     }
 
     /// Returns the page once the roster names every bank in it.
-    public CompletableFuture<Feed> named(Feed page, long deadlineNanos) {
+    public CompletableFuture<ProvenPage> named(ProvenPage page, long deadlineNanos) {
         int highest = 0;
-        for (FeedEntry entry : page.entries()) {
-            if (entry.event() != FeedEntry.Event.DAY_CLOSED)
-                highest = Math.max(
-                        highest,
-                        Math.max(entry.account().bank(), entry.counterparty().bank()));
-        }
+        for (FeedSection section : page.page().sections()) highest = Math.max(highest, section.highestBank());
         return once(current.hasBank(highest), page.throughHeight(), deadlineNanos)
                 .thenApply(_ -> page);
     }
