@@ -2,18 +2,45 @@ package meridian.server.http;
 
 import org.jspecify.annotations.Nullable;
 
-/// Refuses one party's writes by their heads while earlier ones wait too long, so that a refusal costs almost nothing.
-/// Any thread may call it.
+/// Refuses one party's writes by their heads while earlier ones wait too long, or while it [floods][Flood], so that a
+/// refusal costs almost nothing. Any thread may call it.
 final class Door {
     /// What a request costs beside its body, as so many more bytes of that.
     private static final long HEAD_BYTES = 256;
 
     /// One write that was let in.
-    record Pass(Backlog.Entry unread, Backlog.@Nullable Entry unanswered) {
+    final class Pass {
+        private final Backlog.Entry unread;
+        private final Backlog.@Nullable Entry unanswered;
+        private final long enteredNanos;
+        private long bytes;
+        private boolean isHeld;
+
+        private Pass(Work write, long bytes, boolean isHeld, long now) {
+            unread = Door.this.unread.enter(bytes);
+            unanswered = write == Work.WRITE ? Door.this.unanswered.enter(bytes) : null;
+            enteredNanos = now;
+            this.bytes = bytes;
+            this.isHeld = isHeld;
+        }
+
+        /// Whether it came in what may be a [Flood].
+        boolean isHeld() {
+            return isHeld;
+        }
+
+        /// See [Flood#admit].
+        long nanosToWait(long now) {
+            long nanos = isHeld ? flood.admit(bytes, now) : 0;
+            isHeld = nanos > 0;
+            return nanos;
+        }
+
         /// See [Backlog.Entry#waits].
         void waits(long bodyBytes, long now) {
-            unread.waits(HEAD_BYTES + bodyBytes, now);
-            if (unanswered != null) unanswered.waits(HEAD_BYTES + bodyBytes, now);
+            bytes = HEAD_BYTES + bodyBytes;
+            unread.waits(bytes, now);
+            if (unanswered != null) unanswered.waits(bytes, now);
         }
 
         /// Its handler has returned.
@@ -22,7 +49,9 @@ final class Door {
         }
 
         void answered(long now) {
-            if (unanswered != null) unanswered.served(now);
+            if (unanswered == null) return;
+            unanswered.served(now);
+            flood.answered(bytes, now - enteredNanos, now);
         }
 
         void turnedAway(long now) {
@@ -37,8 +66,10 @@ final class Door {
 
     private final Backlog unread;
     private final Backlog unanswered;
+    private final Flood flood;
 
-    Door(long now) {
+    Door(Neighbours neighbours, long now) {
+        flood = new Flood(neighbours.join(now), now);
         unread = new Backlog(now);
         unanswered = new Backlog(now);
     }
@@ -50,9 +81,10 @@ final class Door {
     /// @throws HttpError if the write would wait too long
     Pass enter(Work write, long announcedBytes, long now) {
         boolean joinsTheUnanswered = write == Work.WRITE || write == Work.WRITE_IN_TURN;
+        long bytes = HEAD_BYTES + announcedBytes;
+        if (joinsTheUnanswered) flood.offered(bytes, now);
         if ((joinsTheUnanswered && refusesWrites(now)) || unread.refuses(now))
             throw Exchange.overloaded("earlier writes are more than can be served soon");
-        long bytes = HEAD_BYTES + announcedBytes;
-        return new Pass(unread.enter(bytes), write == Work.WRITE ? unanswered.enter(bytes) : null);
+        return new Pass(write, bytes, joinsTheUnanswered && flood.admit(bytes, now) > 0, now);
     }
 }

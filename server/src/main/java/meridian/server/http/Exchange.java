@@ -149,7 +149,8 @@ final class Exchange {
             request.setThread(party.workers());
             return handleInTurn(channel, patience);
         }
-        if (request.work() != Work.READ && bodyBytes < LARGE_BODY_BYTES) return handle(channel);
+        boolean isHeld = pass != null && pass.isHeld();
+        if (request.work() != Work.READ && bodyBytes < LARGE_BODY_BYTES && !isHeld) return handle(channel);
         var started = new CompletableFuture<CompletionStage<Response>>();
         Runnable start = () -> started.completeAsync(() -> handle(channel), Runnable::run);
         if (request.work() == Work.READ) {
@@ -188,6 +189,12 @@ final class Exchange {
     /// On a thread of the party, which stays free for its answers while this waits.
     private void startAtThePace(Runnable start, CompletableFuture<?> started, Duration longest) {
         long waitNanos = party.expansions().nanosUntilTokens(System.nanoTime());
+        try {
+            if (waitNanos == 0 && pass != null) waitNanos = pass.nanosToWait(System.nanoTime());
+        } catch (HttpError refusal) {
+            started.completeExceptionally(refusal);
+            return;
+        }
         if (waitNanos == 0) {
             start.run();
         } else if (waitNanos > request.leftOf(longest).toNanos()) {

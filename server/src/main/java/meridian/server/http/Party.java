@@ -14,7 +14,7 @@ final class Party {
     /// Bytes that are only discarded make no garbage, and a refused caller may not read until it has sent them all.
     private static final int CHEAPER_DISCARDING = 8;
 
-    private final Door door = new Door(System.nanoTime());
+    private final Door door;
     private final TokenBucket discards;
     private final Quota bytes;
     private final Quota connections;
@@ -33,7 +33,9 @@ final class Party {
             long bytesPerSecond,
             long nanosPerSecond,
             long costlyPerSecond,
-            Executor workers) {
+            Executor workers,
+            Neighbours neighbours) {
+        this.door = new Door(neighbours, System.nanoTime());
         this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
         this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.expansions = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());

@@ -18,7 +18,7 @@ final class Shares {
     private static final int MIN_LOBBY = 256;
 
     /// About 400,000 transfers. A party that has the server to itself is not paced.
-    private static final long PARTY_BYTES_PER_SECOND = 48 << 20;
+    static final long PARTY_BYTES_PER_SECOND = 48 << 20;
 
     /// Of each socket thread, so that the others' requests always find it soon.
     private static final long PARTY_NANOS_PER_SECOND = 500_000_000;
@@ -52,6 +52,7 @@ final class Shares {
         long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
         var readersConnections = new AtomicLong(commonConnections.get() / 2);
         var readersBytes = new AtomicLong(limits.commonBytes());
+        var neighbours = new Neighbours(System.nanoTime());
         for (String name : names) {
             var party = new Party(
                     new Quota(ownBytes, commonBytes),
@@ -59,7 +60,8 @@ final class Shares {
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
                     Long.MAX_VALUE,
-                    threads("http-" + name, Integer.MAX_VALUE));
+                    threads("http-" + name, Integer.MAX_VALUE),
+                    neighbours);
             parties.put(name, party);
             readers.put(
                     party,
@@ -69,7 +71,8 @@ final class Shares {
                             PARTY_BYTES_PER_SECOND,
                             PARTY_NANOS_PER_SECOND,
                             Long.MAX_VALUE,
-                            threads("http-reads-" + name, Integer.MAX_VALUE)));
+                            threads("http-reads-" + name, Integer.MAX_VALUE),
+                            neighbours));
         }
         var nothing = new AtomicLong();
         strangers = new Party(
@@ -78,7 +81,8 @@ final class Shares {
                 STRANGERS_BYTES_PER_SECOND,
                 STRANGERS_NANOS_PER_SECOND,
                 STRANGERS_COSTLY_PER_SECOND,
-                threads("http-strangers", Integer.MAX_VALUE));
+                threads("http-strangers", Integer.MAX_VALUE),
+                neighbours);
     }
 
     static long openFileLimit() {

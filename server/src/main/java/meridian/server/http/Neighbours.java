@@ -1,0 +1,97 @@
+package meridian.server.http;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/// Finds the pace at which a [Flood] hardly slows a server's other parties. It goes by their small writes, whose waits
+/// are not of their own making. Any thread may call it.
+final class Neighbours {
+    /// About 40,000 transfers. Each flood starts here, since a pace that is too high shows only after the harm.
+    static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+
+    static final long SMALL_BYTES = 16 << 10;
+
+    /// A party that has had no small write answered for this long is not given way to.
+    static final long PRESENCE_NANOS = 5_000_000_000L;
+
+    /// A write is late if it waits longer than all but this part of its party's do in calm times.
+    private static final double LATE_WHEN_CALM = 0.1;
+
+    private static final double LATE_BESIDE_A_FLOOD = 0.25;
+    private static final double LEARNING_STEP = 0.1;
+    private static final long ROUND_NANOS = 200_000_000;
+    private static final int ROUND_WRITES = 20;
+    private static final double FASTER = 1.1;
+    private static final double SLOWER = 0.8;
+
+    /// What was let in has been served by then.
+    private static final long AFTERMATH_NANOS = 200_000_000;
+
+    /// One party's. Its calls must not overlap.
+    final class Place {
+        private volatile long answeredNanos;
+        private double lateNanos;
+
+        private Place(long now) {
+            answeredNanos = now - PRESENCE_NANOS;
+        }
+
+        void answered(long bytes, long waitedNanos, long now) {
+            if (bytes > SMALL_BYTES) return;
+            answeredNanos = now;
+            if (lateNanos == 0) lateNanos = Math.max(1, waitedNanos);
+            boolean isLate = waitedNanos > lateNanos;
+            if (now - floodedNanos < AFTERMATH_NANOS) count(isLate, now);
+            else lateNanos *= 1 + LEARNING_STEP * ((isLate ? 1 : 0) - LATE_WHEN_CALM);
+        }
+
+        /// For a party that floods: whether another is paying.
+        boolean mustGiveWay(long now) {
+            boolean must =
+                    places.stream().anyMatch(other -> !other.equals(this) && now - other.answeredNanos < PRESENCE_NANOS);
+            if (must) flooded(now);
+            return must;
+        }
+
+        long bytesPerSecond() {
+            return bytesPerSecond;
+        }
+    }
+
+    private final List<Place> places = new CopyOnWriteArrayList<>();
+    private volatile long bytesPerSecond = LEAST_BYTES_PER_SECOND;
+    private volatile long floodedNanos;
+
+    // Guarded by this.
+    private long roundNanos;
+    private int writes;
+    private int lateWrites;
+
+    Neighbours(long now) {
+        floodedNanos = now - AFTERMATH_NANOS;
+    }
+
+    Place join(long now) {
+        var place = new Place(now);
+        places.add(place);
+        return place;
+    }
+
+    private synchronized void flooded(long now) {
+        if (now - floodedNanos >= AFTERMATH_NANOS) beginRound(LEAST_BYTES_PER_SECOND, now);
+        floodedNanos = now;
+    }
+
+    private synchronized void count(boolean isLate, long now) {
+        writes++;
+        if (isLate) lateWrites++;
+        if (writes < ROUND_WRITES || now - roundNanos < ROUND_NANOS) return;
+        beginRound((long) (bytesPerSecond * (lateWrites > LATE_BESIDE_A_FLOOD * writes ? SLOWER : FASTER)), now);
+    }
+
+    private void beginRound(long pace, long now) {
+        bytesPerSecond = Math.clamp(pace, LEAST_BYTES_PER_SECOND, Shares.PARTY_BYTES_PER_SECOND);
+        roundNanos = now;
+        writes = lateWrites = 0;
+    }
+}
