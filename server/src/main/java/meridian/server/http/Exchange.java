@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.server.http.Request.TimeLimit;
 import meridian.server.http.Routes.Handler;
+import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
 /// An admitted request, and all that its party is charged for it until the answer has left.
@@ -116,7 +117,8 @@ final class Exchange {
 
     /// Hands the whole request to its handler.
     ///
-    /// @param onStarted is run, on any thread, once a request that was [put off][#isPutOff] is so no longer
+    /// @param onStarted is run later on the connection's thread, once a request that was [put off][#isPutOff] is so no
+    ///     longer
     CompletionStage<Response> start(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         request.setAccount(this::chargeExtra);
         request.setParty(party);
@@ -155,18 +157,16 @@ final class Exchange {
         Runnable start = () -> started.completeAsync(() -> handle(channel), Runnable::run);
         if (request.work() == Work.READ) {
             request.setThread(reads);
-            if (reads.tryStart(start)) return started.thenCompose(stage -> stage);
-            reads.await(
-                    party,
-                    request.route(),
-                    start,
-                    () -> started.completeExceptionally(overloaded("reads are more than can be served soon")));
+            Runnable refuse = () -> started.completeExceptionally(overloaded("reads are more than can be served soon"));
+            if (reads.offer(party, request.route(), start, refuse)) return started.thenCompose(stage -> stage);
         } else {
             request.setThread(party.workers());
             party.workers().execute(() -> startAtThePace(start, started, longestWait(patience)));
         }
         isPutOff = true;
-        return started.whenComplete((_, _) -> onStarted.run()).thenCompose(stage -> stage);
+        // A read starts on that thread, and those behind it must be offered within its turn.
+        Runnable tell = request.work() == Work.READ ? onStarted : () -> IoThreads.execute(channel.eventLoop(), onStarted);
+        return started.whenComplete((_, _) -> tell.run()).thenCompose(stage -> stage);
     }
 
     private CompletionStage<Response> handle(Channel channel) {

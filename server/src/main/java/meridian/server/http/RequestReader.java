@@ -96,7 +96,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         this.channel = channel;
         this.decoder = decoder;
         this.reads = shares.readQueueOf(channel.eventLoop());
-        this.responses = new ResponseWriter(channel, limits.idle(), decoder::hasDiscarded, this::answerLeft);
+        this.responses = new ResponseWriter(channel, limits.idle(), decoder, this::answerLeft);
         this.deadline = new ReadDeadline(limits, System.nanoTime());
     }
 
@@ -222,7 +222,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private void dispatch(Exchange exchange) {
         if (isDraining && decoder.heldBytes() == 0) manner = manner.last();
         CompletionStage<Response> answer = exchange.start(
-                channel, reads, limits.patience(), () -> IoThreads.execute(channel.eventLoop(), this::endPause));
+                channel, reads, limits.patience(), this::endPause);
         if (exchange.isPutOff()) pause();
         current = null;
         responses.enqueue(answer, exchange, manner);

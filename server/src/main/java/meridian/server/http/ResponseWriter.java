@@ -24,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
@@ -69,21 +68,22 @@ final class ResponseWriter {
 
     private final Channel channel;
     private final Duration idle;
-    private final BooleanSupplier callerIsStillSending;
+    private final PausingDecoder requests;
     private final Runnable onLeft;
     private final ArrayDeque<Slot> unanswered = new ArrayDeque<>(2);
     private int outstanding;
     private int unsent;
     private long progressNanos;
     private boolean streaming;
+    private boolean isFlushPlanned;
     private boolean owesContinue;
     private boolean closesWhenDone;
 
     /// `onLeft` is told of each answer that has left, or never will.
-    ResponseWriter(Channel channel, Duration idle, BooleanSupplier callerIsStillSending, Runnable onLeft) {
+    ResponseWriter(Channel channel, Duration idle, PausingDecoder requests, Runnable onLeft) {
         this.channel = channel;
         this.idle = idle;
-        this.callerIsStillSending = callerIsStillSending;
+        this.requests = requests;
         this.onLeft = onLeft;
     }
 
@@ -156,9 +156,22 @@ final class ResponseWriter {
         }
         if (owesContinue && unanswered.isEmpty() && !streaming) {
             owesContinue = false;
-            channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
-        channel.flush();
+        flush();
+    }
+
+    /// A system call costs as much as a small answer, so pipelined ones that are ready together share it.
+    private void flush() {
+        if (streaming || (unanswered.isEmpty() && requests.heldBytes() == 0)) {
+            channel.flush();
+        } else if (!isFlushPlanned && unsent > 0) {
+            isFlushPlanned = true;
+            IoThreads.execute(channel.eventLoop(), () -> {
+                isFlushPlanned = false;
+                channel.flush();
+            });
+        }
     }
 
     private void sendWhole(Slot slot, Response response, byte[] content) {
@@ -224,7 +237,7 @@ final class ResponseWriter {
 
     /// Closing on unread bytes resets the connection, which can destroy the answer before the caller has read it.
     private void closeGently() {
-        if (!callerIsStillSending.getAsBoolean()) {
+        if (!requests.hasDiscarded()) {
             channel.close();
             return;
         }

@@ -107,7 +107,7 @@ final class Shares {
     }
 
     ReadQueue readQueueOf(EventLoop thread) {
-        return readQueues.computeIfAbsent(thread, ReadQueue::new);
+        return readQueues.computeIfAbsent(thread, _ -> new ReadQueue(thread, System::nanoTime));
     }
 
     boolean isKnown(Party party) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ class DoorTest {
     private final Semaphore started = new Semaphore(0);
     private final CompletableFuture<Response> gate = new CompletableFuture<>();
     private final AtomicInteger paid = new AtomicInteger();
+    private final AtomicInteger madeKibibytes = new AtomicInteger();
     private final List<String> order = new CopyOnWriteArrayList<>();
     private final HttpServer server;
 
@@ -54,6 +56,7 @@ class DoorTest {
                 case "pay" -> Handler.immediate(this::pay);
                 case "sort" ->
                     Handler.immediate(request -> Response.text(200, "text/plain", "" + request.isOverloaded()));
+                case "page" -> Handler.costly(Handler.immediate(_ -> Response.stream("text/plain", this::endless)));
                 case "busy" -> Handler.immediate(this::spin);
                 default ->
                     _ -> {
@@ -69,6 +72,11 @@ class DoorTest {
     private Response pay(Request request) {
         paid.incrementAndGet();
         return OK;
+    }
+
+    private void endless(OutputStream out) throws IOException {
+        started.release();
+        for (var kibibyte = new byte[1024]; ; madeKibibytes.incrementAndGet()) out.write(kibibyte);
     }
 
     private Response spin(Request request) {
@@ -136,6 +144,16 @@ class DoorTest {
         assertEquals(429, gone.answer().status());
         assertEquals(200, patient.answer().status());
         assertEquals(1, paid.get());
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void littleIsMadeOfAnAnswerThatNobodyReads() throws Exception {
+        connect().send(request("POST /READ/page", "greedy", 0));
+        started.acquire();
+        for (int seen = -1; seen != madeKibibytes.get(); Thread.sleep(300)) seen = madeKibibytes.get();
+
+        assertTrue(madeKibibytes.get() < 1024, madeKibibytes + " KiB were made");
     }
 
     @Test

@@ -78,7 +78,7 @@ class PaceTest {
         var exchange = new Exchange(request, handler, party, BODY_BYTES);
         exchange.append(Unpooled.wrappedBuffer(new byte[BODY_BYTES]));
         var channel = new EmbeddedChannel();
-        return exchange.start(channel, new ReadQueue(channel.eventLoop()), patience, () -> {})
+        return exchange.start(channel, new ReadQueue(channel.eventLoop(), System::nanoTime), patience, () -> {})
                 .toCompletableFuture();
     }
 }

@@ -15,6 +15,7 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.FeedResults;
 import meridian.protocol.proof.FeedSection;
+import meridian.protocol.proof.PackedEntries;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.ExecutedBlock;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,29 @@ class FeedTest {
         }
         assertTrue(ends.getFirst().size() > 1);
         assertEquals(1, ends.stream().distinct().count());
+    }
+
+    @Test
+    void packedEntriesBeginAtAnyPosition() {
+        FeedPage page = page(2, 40, 60, false);
+        List<FeedEntry> all = entries(page);
+        for (int i = 0; i < all.size(); i++) {
+            FeedEntry from = all.get(i);
+            if (i > 0 && all.get(i - 1).height() == from.height() && all.get(i - 1).index() == from.index()) continue;
+            assertEquals(all.subList(i, all.size()), new PackedEntries(page.sections(), from.height(), from.index()));
+        }
+        assertEquals(List.of(), new PackedEntries(page.sections(), all.getLast().height(), Integer.MAX_VALUE));
+    }
+
+    @Test
+    void aSectionKnowsTheHighestBankThatItNames() {
+        for (FeedSection section : page(1, 1, LAST.height(), true).sections()) {
+            int highest = section.entries().stream()
+                    .mapToInt(entry -> Math.max(entry.account().bank(), entry.counterparty().bank()))
+                    .max()
+                    .orElseThrow();
+            assertEquals(highest, section.highestBank());
+        }
     }
 
     @Test

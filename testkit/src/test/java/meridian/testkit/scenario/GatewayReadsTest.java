@@ -305,6 +305,32 @@ class GatewayReadsTest {
     }
 
     @Test
+    void aFeedPageThatLacksItsEntriesIsNotBelieved() {
+        var lies = new AtomicInteger();
+        for (SimNode node : consortium.nodes()) {
+            if (consortium.members().contains(node)) continue;
+            node.corrupt(new Adversary() {
+                @Override
+                public void outgoing(Peer to, Message message, Hands hands) {
+                    if (message instanceof ClientMessage.Reply(var id, var handovers, var anchor, Finding.Feed(var page))) {
+                        lies.incrementAndGet();
+                        var emptied = new FeedPage(page.bank(), page.start(), List.of(), page.end());
+                        hands.send(to, new ClientMessage.Reply(id, handovers, anchor, new Finding.Feed(emptied)));
+                    } else {
+                        hands.send(to, message);
+                    }
+                }
+            });
+        }
+        Payment payment = consortium.awaitCertificate(alice.pay(bob, 1));
+        consortium.runFor(ofSeconds(1));
+
+        var page = bank.awaitRead(gateway -> gateway.feed(1));
+        assertEquals(payment.operation().id(), page.entries().getLast().id());
+        assertTrue(lies.get() > 0);
+    }
+
+    @Test
     void aStandbyThatCutsEachPageShortCannotHoldAFeedBack() {
         consortium.startTraffic(20);
         consortium.runFor(ofSeconds(1));
