@@ -100,7 +100,7 @@ final class Mail {
             when handovers.isEmpty() -> (long) PROOF_BYTES * proofs.size();
             case ClientMessage.Reply(var _, var handovers, var anchor, Finding.Feed(var page))
             when handovers.isEmpty() -> {
-                long bytes = PROOF_BYTES + anchor.encoded().length;
+                long bytes = (long) PROOF_BYTES + anchor.encoded().length;
                 for (var section : page.sections()) bytes += SECTION_BYTES + section.packed().size();
                 yield bytes;
             }

@@ -117,7 +117,8 @@ final class Exchange {
 
     /// Hands the whole request to its handler.
     ///
-    /// @param onStarted is run later on the connection's thread, once a request that was [put off][#isPutOff] is so no
+    /// @param onStarted is run later on the connection's thread, once a request that was [put off][#isPutOff] is so
+    no
     ///     longer
     CompletionStage<Response> start(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         request.setAccount(this::chargeExtra);
@@ -165,7 +166,8 @@ final class Exchange {
         }
         isPutOff = true;
         // A read starts on that thread, and those behind it must be offered within its turn.
-        Runnable tell = request.work() == Work.READ ? onStarted : () -> IoThreads.execute(channel.eventLoop(), onStarted);
+        Runnable tell =
+                request.work() == Work.READ ? onStarted : () -> IoThreads.execute(channel.eventLoop(), onStarted);
         return started.whenComplete((_, _) -> tell.run()).thenCompose(stage -> stage);
     }
 

@@ -47,8 +47,8 @@ final class Neighbours {
 
         /// For a party that floods: whether another is paying.
         boolean mustGiveWay(long now) {
-            boolean must =
-                    places.stream().anyMatch(other -> !other.equals(this) && now - other.answeredNanos < PRESENCE_NANOS);
+            boolean must = places.stream()
+                    .anyMatch(other -> !other.equals(this) && now - other.answeredNanos < PRESENCE_NANOS);
             if (must) flooded(now);
             return must;
         }

@@ -120,8 +120,9 @@ final class ReadQueue implements Executor {
     /// The last is kept, or a storm would pass for a new burst.
     private void refuseOverdue(Asker asker, Line line, long now) {
         if (now - line.sinceNanos < PATIENCE_NANOS) return;
-        while (line.reads.size() > 1 && now - line.reads.element().sinceNanos > STORM_PATIENCE_NANOS && clock.getAsLong() - now < REFUSING_NANOS)
-            lead(asker, true, line.reads.remove().refuse);
+        while (line.reads.size() > 1
+                && now - line.reads.element().sinceNanos > STORM_PATIENCE_NANOS
+                && clock.getAsLong() - now < REFUSING_NANOS) lead(asker, true, line.reads.remove().refuse);
     }
 
     private void lead(Asker asker, boolean isRefused, Runnable outcome) {

@@ -221,8 +221,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void dispatch(Exchange exchange) {
         if (isDraining && decoder.heldBytes() == 0) manner = manner.last();
-        CompletionStage<Response> answer = exchange.start(
-                channel, reads, limits.patience(), this::endPause);
+        CompletionStage<Response> answer = exchange.start(channel, reads, limits.patience(), this::endPause);
         if (exchange.isPutOff()) pause();
         current = null;
         responses.enqueue(answer, exchange, manner);

@@ -30,7 +30,8 @@ class PaceTest {
 
     private final BlockingQueue<Runnable> work = new LinkedBlockingQueue<>();
     private final Quota plenty = new Quota(1L << 40, new AtomicLong());
-    private final Party party = new Party(plenty, plenty, BYTES_PER_SECOND, Long.MAX_VALUE, Long.MAX_VALUE, work::add, new Neighbours(0));
+    private final Party party =
+            new Party(plenty, plenty, BYTES_PER_SECOND, Long.MAX_VALUE, Long.MAX_VALUE, work::add, new Neighbours(0));
     private int handled;
 
     @Test

@@ -1,0 +1,58 @@
+# A quiet bank beside a flood, unread feeds and a storm of lookups
+
+## The problem
+
+Three kinds of neighbour at one gateway process slowed a bank beyond the drills' limits: one that floods it with payments, one that leaves pages of its feed
+unread, and several that look every payment up three times. [Earlier work](who-gets-the-cores.md) had shown that a quiet bank waits for what is served, and
+that no fixed limit suits every deployment.
+
+The drills ran unchanged, with a wrapper that listed when the slow calls were, every pause of the JVMs, and each thread's CPU time.
+
+## A flood
+
+The drill's p99 is the fifth slowest of 500 calls, from the flood's first moment. So a cure has 100 ms to act, and the door takes over 250 ms to call anything an overload.
+
+| Option | Verdict |
+|---|---|
+| A window in the SDK that follows the quickest round trip | Not built. A window of 1,000 operations had still doubled the p99, and a smaller one would slow every recovery |
+| Slow any large bank while a small one waits longer | Not built. It would refuse an honest 200,000/s that is served today |
+| Slow a bank while it is refused | Not built. It keeps itself in force, and comes too late |
+| Slow a bank while it *offers* more than it could ever be served | Chosen. Heads announce their bytes, so it shows after 8 ms. A caller that waits for answers ceases to offer, and is let go at once |
+| Hold such a bank to a fixed pace | It would waste a large machine. The pace starts at 4 MiB/s, and rises while at most a quarter of the others' small writes pass their calm p90 |
+
+A burst looks like a flood at first. So for 250 ms its writes only wait, and a wrong guess costs about as long as the burst lasted.
+
+**The price:** beside a paying neighbour, a flooder gets as little as 40,000/s where it got 375,000. **The gap:** a bank that offers under 60 MiB/s is not held,
+though on eight cores 48 MiB/s takes them all.
+
+## Unread pages
+
+A page is 1 MiB packed and about 4.5 MB as JSON. Three things were done for it whether or not anyone read it.
+
+| Cost | Change |
+|---|---|
+| It was hashed and decoded on the thread that a group of banks pays on | The threads for questions hash it, as they do balances |
+| Its 100,000 objects lived until the last was written, and the collector copied them | It stays packed, and an entry is decoded when it is written |
+| Linux took up to 4 MB for each connection, so nearly a whole page was made | `TCP_NOTSENT_LOWAT` of 64 KiB on a connection with a costly call |
+
+## Lookups
+
+Beyond the reads' quarter of a thread, each pipelined lookup was decoded, waited 150 ms and was refused, and then the next took its place. So the collector
+copied nearly all of them, and stopped the gateway 61 times in 10 s, for 1.7 s together. Decoding and refusing were charged to no budget, and each answer was a system call.
+
+Now those behind a waiting read stay bytes. They share its turn, where their decoding is charged, or its refusal, and their answers share a write. Refusals take at most 0.5 ms of a turn.
+
+Not built: refusing on arrival, which lets a caller that ignores `Retry-After` spin, and charging refusals to the reads' quarter, which would leave a large storm no answers at all.
+
+## Measurements
+
+A 32-core AMD EPYC virtual machine, with three clusters side by side on eight cores each and the data in memory. Each figure is one run, calm and then loaded, in ms.
+In this first series the host withheld over a quarter of the CPU time asked for, so the calm waits are long and uneven. The three changes for pages were not timed apart.
+
+| Case | Build | p50 | p99 | The gateway's longest pause | Certified |
+|---|---|---|---|---|---|
+| A flood | Before | 11.0 to 188 | 34 to 461 | 36 | 396,000/s |
+| | With the hold | 10.5 to 9.7 | 33 to 37 | 15 | 61,000/s |
+| Unread pages | Before | | 63 to 100 | 27 | |
+| | With the three changes | | 11.9 to 19.3 | 12 | |
+| Lookups | Before | 15 to 67, 16 to 73 | 55 to 454, 54 to 332 | 67, 50 | |
