@@ -118,8 +118,7 @@ final class Exchange {
     /// Hands the whole request to its handler.
     ///
     /// @param onStarted is run later on the connection's thread, once a request that was [put off][#isPutOff] is so
-    no
-    ///     longer
+    ///     no longer
     CompletionStage<Response> start(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
         request.setAccount(this::chargeExtra);
         request.setParty(party);
