@@ -56,3 +56,21 @@ In this first series the host withheld over a quarter of the CPU time asked for,
 | Unread pages | Before | | 63 to 100 | 27 | |
 | | With the three changes | | 11.9 to 19.3 | 12 | |
 | Lookups | Before | 15 to 67, 16 to 73 | 55 to 454, 54 to 332 | 67, 50 | |
+
+The second series had all the changes, and no run of the old build. The clusters beside it were those of `overload`, `backlog` and `maintenance`, and the host withheld 6% of the CPU time.
+
+| Case | p50 | p99 | Served | Verdict |
+|---|---|---|---|---|
+| Lookups | 6.7 to 8.4 | 17.8 to 23.8 | 59,500 lookups/s. The gateway paused 13 times, for 0.1 s | Passed |
+| A flood | 6.3 to 8.6 | 15.9 to 29.5 | 95,000 transfers/s | **Missed,** at 1.9 times |
+| Unread pages | | 14.4 to 23.6 | | Passed |
+
+The gain for lookups cannot be told from the quieter host's: 3.0.0 once took their p99 from 17 to 28 ms.
+
+## What failed
+
+- In the second flood the pace rose to 122,000/s, where in the first it had stayed at its least. Most of the slowest calls met a collection in the gateway or a member,
+  which a rule about the p90 hardly sees. A stricter rule was not tried.
+- Six other cases of `greedy-clients` missed in the second series, at 3.7 to 5.4 times: `leaked-connections`, `large-bodies`, `many-elements`, `new-names`, `missing-receipts`
+  and `waiting-headers`. No payment failed. They had passed for 3.0.0. The clusters beside it started, saturated their cores and stopped meanwhile, which may be the cause,
+  but a regression is not ruled out.
