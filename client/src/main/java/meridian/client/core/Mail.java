@@ -101,7 +101,8 @@ final class Mail {
             case ClientMessage.Reply(var _, var handovers, var anchor, Finding.Feed(var page))
             when handovers.isEmpty() -> {
                 long bytes = (long) PROOF_BYTES + anchor.encoded().length;
-                for (var section : page.sections()) bytes += SECTION_BYTES + section.packed().size();
+                for (var section : page.sections())
+                    bytes += SECTION_BYTES + section.packed().size();
                 yield bytes;
             }
             case ClientMessage.Relay relay -> relay.letter().size();

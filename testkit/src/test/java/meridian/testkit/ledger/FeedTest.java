@@ -77,7 +77,9 @@ class FeedTest {
         List<FeedEntry> all = entries(page);
         for (int i = 0; i < all.size(); i++) {
             FeedEntry from = all.get(i);
-            if (i > 0 && all.get(i - 1).height() == from.height() && all.get(i - 1).index() == from.index()) continue;
+            if (i > 0
+                    && all.get(i - 1).height() == from.height()
+                    && all.get(i - 1).index() == from.index()) continue;
             assertEquals(all.subList(i, all.size()), new PackedEntries(page.sections(), from.height(), from.index()));
         }
         assertEquals(List.of(), new PackedEntries(page.sections(), all.getLast().height(), Integer.MAX_VALUE));
@@ -87,7 +89,8 @@ class FeedTest {
     void aSectionKnowsTheHighestBankThatItNames() {
         for (FeedSection section : page(1, 1, LAST.height(), true).sections()) {
             int highest = section.entries().stream()
-                    .mapToInt(entry -> Math.max(entry.account().bank(), entry.counterparty().bank()))
+                    .mapToInt(entry -> Math.max(
+                            entry.account().bank(), entry.counterparty().bank()))
                     .max()
                     .orElseThrow();
             assertEquals(highest, section.highestBank());

@@ -312,7 +312,8 @@ class GatewayReadsTest {
             node.corrupt(new Adversary() {
                 @Override
                 public void outgoing(Peer to, Message message, Hands hands) {
-                    if (message instanceof ClientMessage.Reply(var id, var handovers, var anchor, Finding.Feed(var page))) {
+                    if (message
+                            instanceof ClientMessage.Reply(var id, var handovers, var anchor, Finding.Feed(var page))) {
                         lies.incrementAndGet();
                         var emptied = new FeedPage(page.bank(), page.start(), List.of(), page.end());
                         hands.send(to, new ClientMessage.Reply(id, handovers, anchor, new Finding.Feed(emptied)));

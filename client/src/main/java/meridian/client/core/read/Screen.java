@@ -12,12 +12,11 @@ public final class Screen {
     public static ClientMessage pass(ClientMessage message) {
         if (!(message instanceof ClientMessage.Reply reply)) return message;
         var anchor = reply.anchor();
-        boolean leadsThere =
-                switch (reply.finding()) {
-                    case Finding.Balance(var proofs) -> proofs.stream().allMatch(proof -> proof.isIn(anchor.commit()));
-                    case Finding.Feed(var page) -> page.leadsTo(anchor.commit());
-                    default -> true;
-                };
+        boolean leadsThere = switch (reply.finding()) {
+            case Finding.Balance(var proofs) -> proofs.stream().allMatch(proof -> proof.isIn(anchor.commit()));
+            case Finding.Feed(var page) -> page.leadsTo(anchor.commit());
+            default -> true;
+        };
         return leadsThere ? reply : new ClientMessage.Unavailable(reply.id());
     }
 }
