@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.json.Json;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -84,5 +86,19 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
             assertEquals("ACSC", send("B03", pacs028(id)));
         }
         assertEquals("984.00", balance("B03-13"));
+    }
+
+    @Test
+    @KnownBug("RJCT AM05")
+    void anAnnouncementThatFollowsItsCoverIsRejectedAsAnyOther() throws Exception {
+        UUID id = randomUUID();
+        String announcement =
+                pacs008("M", transaction(id, "B03-14", "B02-14", "8")).replace("CLRG", "COVE");
+        assertEquals("ACSC", send("B03", pacs009(id, "B03-14")));
+
+        String status = send("B03", announcement);
+
+        assertEquals("992.00", balance("B03-14"));
+        ExpectedFailure.promise(() -> assertEquals("RJCT AG03", status));
     }
 }
