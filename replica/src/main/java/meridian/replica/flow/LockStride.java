@@ -12,6 +12,9 @@ import meridian.replica.timing.Timing;
 /// blocks a lock on every third covers the others. Their votes are by then no news, which saves their checks, their
 /// FINALIZEs and two syncs each. It only delays messages, as a network may.
 ///
+/// Three trips need all members but one. With one missing, any other's hiccup makes banks wait for a lock, so votes
+/// wait only while every member votes.
+///
 /// @param <V> a vote
 public final class LockStride<V> {
     public static final int BLOCKS = 3;
@@ -62,7 +65,7 @@ public final class LockStride<V> {
                 || height >= proposedHeight
                 || actHeight > executedHeight
                 || waitingBySeat[seat] == MAX_WAITING_PER_SEAT
-                || !doAllButOneVote(nowNanos)) return false;
+                || !doAllVote(nowNanos)) return false;
         waitingBySeat[seat]++;
         waiting.add(new Waiting<>(seat, vote, nowNanos));
         return true;
@@ -80,12 +83,12 @@ public final class LockStride<V> {
         return due;
     }
 
-    private boolean doAllButOneVote(long nowNanos) {
+    private boolean doAllVote(long nowNanos) {
         long silenceNanos = timing.nanos(Span.SILENCE);
         int voters = 1;
         for (long nanos : votedNanos) {
             if (nowNanos - nanos < silenceNanos) voters++;
         }
-        return voters >= votedNanos.length - 1;
+        return voters >= votedNanos.length;
     }
 }

@@ -16,7 +16,7 @@ class LockStrideTest {
 
     LockStrideTest() {
         stride.proposed(8, false);
-        for (int seat = 1; seat <= 5; seat++) putsOff(seat, 3, 0);
+        for (int seat = 1; seat <= 6; seat++) putsOff(seat, 3, 0);
     }
 
     @Test
@@ -32,15 +32,15 @@ class LockStrideTest {
     }
 
     @Test
-    void nothingWaitsWhileTwoMembersDoNotVote() {
-        for (int seat = 1; seat <= 4; seat++) assertFalse(putsOff(seat, 4, 30 * MILLI));
-        assertTrue(putsOff(5, 4, 30 * MILLI));
+    void nothingWaitsWhileAMemberDoesNotVote() {
+        for (int seat = 1; seat <= 5; seat++) assertFalse(putsOff(seat, 4, 30 * MILLI));
+        assertTrue(putsOff(6, 4, 30 * MILLI));
     }
 
     @Test
-    void nothingWaitsWhileTwoMembersVoteOnlyForWhatIsFinal() {
+    void nothingWaitsWhileAMemberVotesOnlyForWhatIsFinal() {
         stride.finalized(3);
-        for (int seat = 1; seat <= 6; seat++) putsOff(seat, seat <= 4 ? 6 : 3, 30 * MILLI);
+        for (int seat = 1; seat <= 6; seat++) putsOff(seat, seat <= 5 ? 6 : 3, 30 * MILLI);
 
         assertFalse(putsOff(1, 7, 30 * MILLI));
     }
