@@ -134,6 +134,15 @@ public final class PeerHealth {
         return Math.min(roundTripNanos(peer), othersNanos);
     }
 
+    /// The longest round trip that is credible, which is the second longest.
+    public long farRoundTripNanos() {
+        long[] trips = contacts.values().stream()
+                .mapToLong(contact -> contact.roundTripNanos)
+                .sorted()
+                .toArray();
+        return trips.length < 2 ? 0 : trips[trips.length - 2];
+    }
+
     /// Whether its connection has closed, or its heartbeat is overdue by more than the timeout.
     public boolean isGone(Peer.Node peer, long timeoutNanos, long nowNanos) {
         Contact contact = contact(peer);

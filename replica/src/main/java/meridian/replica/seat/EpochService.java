@@ -274,6 +274,7 @@ final class EpochService {
         Committee committee = seat.committee();
         node.load().late(Math.max(lateNanos, node.arrivals().lagNanos(tickedNanos)), tickedNanos);
         node.load().carries(node.timeouts().roundTripNanos());
+        node.silence().measured(node.health().farRoundTripNanos());
         node.load().synced(guard.syncs().usualNanos());
         node.timeouts()
                 .othersSync(

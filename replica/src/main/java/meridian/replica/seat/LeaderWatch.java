@@ -11,6 +11,7 @@ import meridian.protocol.chain.Descent;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.ConsensusMessage.Beat;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Nullified;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
@@ -28,6 +29,7 @@ import meridian.replica.flow.LockStride;
 import meridian.replica.liveness.Doubts;
 import meridian.replica.liveness.Obligations;
 import meridian.replica.liveness.SlowLeader;
+import meridian.replica.liveness.Understudies;
 import meridian.replica.liveness.Urges;
 import meridian.replica.pool.Heads;
 import meridian.replica.pool.Pooled;
@@ -45,7 +47,12 @@ final class LeaderWatch {
     /// What is judged anew with each leader.
     ///
     /// @param baseHeight that of the block that handed the turn over
-    private record Turn(int leader, long baseHeight, long sinceNanos, SlowLeader slow) {}
+    /// @param neighbours a bit for each other seat in the leader's site
+    private record Turn(int leader, long neighbours, long baseHeight, long sinceNanos, SlowLeader slow) {
+        boolean isBeside(int member) {
+            return (neighbours >> member & 1) != 0;
+        }
+    }
 
     /// What a member's block did wrong. That shows only once the turn may have passed on.
     private record Fault(Doubt doubt, int proposer, long foundNanos) {}
@@ -149,6 +156,7 @@ final class LeaderWatch {
         BlockHeader base = consensus.backed();
         return new Turn(
                 consensus.leader(),
+                Understudies.neighboursOf(consensus.leader(), seat.committee(), tree.root().roster()),
                 base == null ? 0 : base.height(),
                 nowNanos,
                 new SlowLeader(node.timing(), node.timeouts(), seat.committee().faults(), nowNanos));
@@ -252,11 +260,12 @@ final class LeaderWatch {
 
     void heard(int member, ConsensusMessage message, long arrivedNanos) {
         node.silence().heard(member, arrivedNanos);
+        if (turn.isBeside(member)) node.silence().heardItsSite(arrivedNanos);
         if (message instanceof Heartbeat heartbeat) note(member, heartbeat, arrivedNanos);
         if (message instanceof Urge urge && urge.equals(urge())) urges.heard(member, seat.now());
         if (message instanceof Voted(var vote) && vote.statement().view() == view)
             votedHeights.merge(member, vote.statement().height(), Math::max);
-        boolean ownSilenceEnds = member == turn.leader() && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
+        boolean ownSilenceEnds = (member == turn.leader() || turn.isBeside(member)) && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
         if (ownSilenceEnds || message instanceof Nullified || (message instanceof Heartbeat beat && beat.suspects()))
             judge();
     }
@@ -266,15 +275,22 @@ final class LeaderWatch {
     }
 
     void tick() {
+        if (turn.isBeside(seat.index())) beatForLeader();
         Link newest = consensus.newest();
         // Every bank's batches wait for a leader that has stopped, and relaying them would only delay its replacement.
-        boolean isHeard = doubts.of(seat.index(), seat.now()) != Doubt.SILENT;
-        boolean isDue = ticks++ % TICKS_PER_LOOK_AT_MANY == 0
-                || tree.root().heads().byBank().size() <= Roster.FEW_BANKS;
-        if (newest != null && isHeard && isDue && !isLeader() && !tree.isFarBehind() && claimBatches(newest))
+        boolean isHeard = doubts.of(seat.index(), seat.now()) != Doubt.SILENT && !node.silence().isExcused(seat.now());
+        boolean isDue = isHeard && (ticks++ % TICKS_PER_LOOK_AT_MANY == 0
+                || tree.root().heads().byBank().size() <= Roster.FEW_BANKS);
+        if (newest != null && isDue && !isLeader() && !tree.isFarBehind() && claimBatches(newest))
             raise(Doubt.WITHHOLDING);
         if (mayUrge && !tree.isFarBehind()) urgeIfLate(seat.now());
         judge();
+    }
+
+    /// Votes dry up soon after the proposals, and the others would then take this site for dark.
+    private void beatForLeader() {
+        node.silence().heardItsSite(seat.now());
+        if (node.silence().isExcused(seat.now())) seat.broadcast(new Beat());
     }
 
     private void urgeIfLate(long nowNanos) {
