@@ -14,6 +14,7 @@ import meridian.protocol.message.Doubt;
 import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
 import meridian.replica.flow.Pace;
+import meridian.replica.liveness.Steadiness;
 import meridian.replica.liveness.Turns;
 import meridian.replica.liveness.Understudies;
 import meridian.replica.signing.SigningGuard;
@@ -30,6 +31,7 @@ final class Heartbeats {
     private final SigningGuard guard;
     private final Pace pace;
     private final Turns turns;
+    private final Steadiness steadiness;
     private Doubt doubt = Doubt.NONE;
     private long doubtView;
     private @Nullable Long trailedNanos;
@@ -43,6 +45,7 @@ final class Heartbeats {
         this.guard = guard;
         this.pace = pace;
         turns = new Turns(node.timing(), seat.committee());
+        steadiness = new Steadiness(node.timing(), seat.committee().size(), seat.committee().quorum());
     }
 
     /// Repeats, at a fixed rate, whatever a member needs to reach this view or to end it.
@@ -81,6 +84,7 @@ final class Heartbeats {
         long syncNanos = Math.max(guard.syncs().usualNanos(), guard.syncs().runningNanos(nowNanos));
         // A vote waits in this node's queues as it does for its disk, and no other leader would get it sooner.
         syncNanos += node.load().queuedNanos() / 2;
+        steadiness.stated(seat.index(), syncNanos);
         for (int member = 0; member < seat.committee().size(); member++) {
             if (member == seat.index()) continue;
             seat.send(
@@ -112,6 +116,7 @@ final class Heartbeats {
                     || node.leaving().hasBegun()
                     || isJustBack
                     || trails
+                    || steadiness.stumbles(member, other -> !isGone(other))
                     || !hearsAQuorum()
                     || guard.syncs().runningNanos(nowNanos) > Timing.HUNG_SYNC_NANOS
                     || node.load().lagNanos(nowNanos) > node.timing().nanos(Span.SILENCE);
@@ -142,6 +147,7 @@ final class Heartbeats {
 
     void heard(int member, Heartbeat heartbeat, long arrivedNanos) {
         turns.heard(member, heartbeat.skips(), arrivedNanos);
+        steadiness.stated(member, heartbeat.syncNanos());
         List<Peer.Node> unheard = IntStream.range(0, seat.committee().size())
                 .filter(other -> (heartbeat.unheard() >> other & 1) != 0)
                 .mapToObj(seat::peer)

@@ -1,0 +1,39 @@
+package meridian.replica.liveness;
+
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
+
+/// How long work has waited at each member over the last few seconds, as their heartbeats say. A certificate does
+/// without a voter that stumbles, but every bank waits for a leader that does. So a member that stumbles far more than
+/// a quorum of the others asks for no turn. At most f can, and none on the word of liars alone.
+public final class Steadiness {
+    private static final int HEARTBEATS = 64;
+
+    /// A difference must be at least this part of the jitter.
+    private static final int NOTICEABLE = 12;
+
+    private final long jitterNanos;
+    private final int quorum;
+    private final long[] meanNanos;
+
+    public Steadiness(Timing timing, int seats, int quorum) {
+        this.jitterNanos = timing.nanos(Span.JITTER);
+        this.quorum = quorum;
+        meanNanos = new long[seats];
+    }
+
+    /// One long pause says little of the next, so it counts as a short one.
+    public void stated(int seat, long waitNanos) {
+        meanNanos[seat] += (Math.clamp(waitNanos, 0, 2 * jitterNanos) - meanNanos[seat]) / HEARTBEATS;
+    }
+
+    public boolean stumbles(int seat, IntPredicate isPresent) {
+        long steadyNanos = Math.min(meanNanos[seat] * 2 / 3, meanNanos[seat] - jitterNanos / NOTICEABLE);
+        return IntStream.range(0, meanNanos.length)
+                        .filter(other -> meanNanos[other] < steadyNanos && isPresent.test(other))
+                        .count()
+                >= quorum;
+    }
+}
