@@ -69,6 +69,7 @@ final class Heartbeats {
     private void send() {
         long nowNanos = seat.now();
         if (tree.isAside()) asideNanos = nowNanos;
+        steadiness.beat(seat.index(), nowNanos);
         long skips =
                 Understudies.of(seat.committee(), tree.root().roster(), consensus.view(), seat.index(), this::isGone);
         long unheard = 0;
@@ -84,7 +85,6 @@ final class Heartbeats {
         long syncNanos = Math.max(guard.syncs().usualNanos(), guard.syncs().runningNanos(nowNanos));
         // A vote waits in this node's queues as it does for its disk, and no other leader would get it sooner.
         syncNanos += node.load().queuedNanos() / 2;
-        steadiness.stated(seat.index(), syncNanos);
         for (int member = 0; member < seat.committee().size(); member++) {
             if (member == seat.index()) continue;
             seat.send(
@@ -147,7 +147,7 @@ final class Heartbeats {
 
     void heard(int member, Heartbeat heartbeat, long arrivedNanos) {
         turns.heard(member, heartbeat.skips(), arrivedNanos);
-        steadiness.stated(member, heartbeat.syncNanos());
+        steadiness.beat(member, heartbeat.sentNanos());
         List<Peer.Node> unheard = IntStream.range(0, seat.committee().size())
                 .filter(other -> (heartbeat.unheard() >> other & 1) != 0)
                 .mapToObj(seat::peer)

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.OptionalLong;
 import meridian.replica.timing.Timing;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SilenceTest {
     private final Silence silence = new Silence(Timing.DEFAULT);
@@ -29,5 +31,16 @@ class SilenceTest {
         silence.reset();
         silence.busy(4, 6000 * MILLI);
         assertEquals(OptionalLong.of(6030 * MILLI), silence.deadlineNanos(0));
+    }
+
+    @ParameterizedTest(name = "{0} ms apart")
+    @CsvSource({"20, 30", "30, 30", "40, 50", "65, 100", "2000, 100"})
+    void itsSiteIsHeardInItsPlaceForAsLongAsTheDistanceMakesWorthwhile(long roundTripMillis, long limitMillis) {
+        silence.measured(roundTripMillis * MILLI);
+        silence.busy(3, 0);
+        silence.heardItsSite(10 * MILLI);
+        assertEquals(OptionalLong.of(30 * MILLI), silence.deadlineNanos(0));
+        for (long millis = 20; millis <= 200; millis += 10) silence.heardItsSite(millis * MILLI);
+        assertEquals(OptionalLong.of(limitMillis * MILLI), silence.deadlineNanos(0));
     }
 }
