@@ -61,7 +61,7 @@ A minute at 60,000/s with the leader killed, three standbys and no watchers. In 
 | `abb96447`, 1,000 banks on ten machines, which read their feeds each second | 48, 87, 165 | 2.41 |
 
 So the p99 is no better, and may be worse. In the six seconds with six members the median was 47 to 58 ms in all three new runs, and 39 to 48 in the old.
-The suspect is locking on every third block: when one of the six is slow, answers take four trips, and those then come later. That has not been tested.
+We suspected locking on every third block, but [that explains only 2 to 5 ms of the p99](noisy-members.md), and none of the median.
 
 ## A member that could not rejoin
 

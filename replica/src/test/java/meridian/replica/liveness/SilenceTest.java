@@ -33,6 +33,15 @@ class SilenceTest {
         assertEquals(OptionalLong.of(6030 * MILLI), silence.deadlineNanos(0));
     }
 
+    @Test
+    void aPauseThatItsSiteCoveredLeavesTheLimitAsItWas() {
+        silence.measured(65 * MILLI);
+        silence.busy(3, 0);
+        for (long millis = 20; millis <= 70; millis += 10) silence.heardItsSite(millis * MILLI);
+        silence.heard(3, 80 * MILLI);
+        assertEquals(OptionalLong.of(110 * MILLI), silence.deadlineNanos(0));
+    }
+
     @ParameterizedTest(name = "{0} ms apart")
     @CsvSource({"20, 30", "30, 30", "40, 50", "65, 100", "2000, 100"})
     void itsSiteIsHeardInItsPlaceForAsLongAsTheDistanceMakesWorthwhile(long roundTripMillis, long limitMillis) {

@@ -15,9 +15,10 @@ import org.junit.jupiter.api.Test;
 class PausingLeaderTest {
     private final NationalLoad national = new NationalLoad("abcdeabcdeabc");
     private final Consortium consortium = national.consortium;
+    private final Traffic traffic = new Traffic(consortium, Traffic.Mix.TRANSFERS);
 
     PausingLeaderTest() {
-        new Traffic(consortium, Traffic.Mix.TRANSFERS).start(national.smallBanks(), 40);
+        traffic.start(national.smallBanks(), 40);
         consortium.runFor(ofMillis(600));
     }
 
@@ -30,6 +31,17 @@ class PausingLeaderTest {
 
         pauseLeader(80);
         assertTrue(relays.size() < consortium.members().size(), relays::toString);
+        consortium.runFor(ofMillis(300));
+
+        assertEquals(1, consortium.view());
+    }
+
+    @Test
+    void norDoesItWhenNoVotesAreInFlight() {
+        traffic.stop();
+        consortium.runFor(ofMillis(90));
+
+        pauseLeader(80);
         consortium.runFor(ofMillis(300));
 
         assertEquals(1, consortium.view());
