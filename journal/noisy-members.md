@@ -26,11 +26,15 @@ A pause and a dark site differ in whether the leader's neighbours are still hear
 | 13 members, no noise: the longest wait, and view changes | Before | With the grace |
 |---|---|---|
 | The leader pauses for 50 ms | 156, 151; 1 | 115, 125; 0 |
-| For 85 ms | 165, 167; 1 | 153, 161; 0 |
+| For 85 ms | 165, 167; 1 | 152, 162; 0 |
 | Its site goes dark | 251, 207; 1 | 251, 207; 1 |
-| It alone freezes for good | 176, 171; 1 | **233, 233**; 1 |
+| It alone freezes for good | 176, 171; 1 | **243, 234**; 1 |
 
 The last row is the price. A dark site pays it too if the roster puts distant members in one site. Sites within 30 ms of each other have no grace.
+
+At first a pause of 80 ms with no votes in flight still ended a view. We blamed the grace's length, and raised it from twice the excess round trip to three times, in vain.
+The neighbours began to beat after up to 26 ms, so far members gave notice for a moment, which counted where a central member's grace had run out. They now begin within 20 ms.
+The table is from just before that fix.
 
 ## No turn for a member that stumbles
 

@@ -24,7 +24,7 @@ class Voter:
         self.without = without
 
     def beats(self, phase: int) -> list[int]:
-        ticks = range(TICK + JITTER + 1 + phase, SILENCE + GRACE, TICK)
+        ticks = range(TICK + 1 + phase, SILENCE + GRACE, TICK)
         return [] if self.without is Rule.THE_SITE_BEATS else list(ticks)
 
     def excused(self, site_heard: Iterable[int]) -> int:
@@ -40,7 +40,8 @@ class Voter:
         return max(SILENCE, pause + JITTER)
 
     def a_pause_within_the_grace_is_doubted(self) -> bool:
-        return any(self.excused(self.beats(phase)) < GRACE for phase in range(TICK))
+        """Notice is given a tick before the limit, and counts for a central voter whose shorter grace is over."""
+        return any(self.excused(self.beats(phase)) < GRACE or self.beats(phase)[0] > SILENCE - TICK for phase in range(TICK))
 
     def a_dark_site_is_waited_for(self) -> bool:
         """Also just after a pause that the grace covered."""

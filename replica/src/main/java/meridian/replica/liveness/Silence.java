@@ -25,12 +25,12 @@ public final class Silence {
         this.timing = timing;
     }
 
-    /// A view change takes about two round trips across the committee. The grace is what that adds to one between
-    /// near sites, for which the limit is made.
+    /// The grace is what distance adds to the cost of a view change. That takes two round trips across the committee,
+    /// which is nearer three of a central member's own.
     public void measured(long farRoundTripNanos) {
         long limitNanos = timing.nanos(Span.SILENCE);
         graceNanos =
-                Math.clamp(2 * (farRoundTripNanos - limitNanos), 0, timing.nanos(Span.IDLE_INTERVAL) / 2 - limitNanos);
+                Math.clamp(3 * (farRoundTripNanos - limitNanos), 0, timing.nanos(Span.IDLE_INTERVAL) / 2 - limitNanos);
     }
 
     /// The leader has proposed batches, which binds it to beat for an idle interval.
@@ -63,9 +63,7 @@ public final class Silence {
 
     /// Whether the leader has missed a beat, and its site is heard in its place.
     public boolean isExcused(long nowNanos) {
-        return excusedNanos > 0
-                && nowNanos - heardNanos > timing.nanos(Span.TICK) + timing.nanos(Span.JITTER)
-                && deadlineNanos(0).stream().anyMatch(deadline -> nowNanos - deadline < 0);
+        return excusedNanos > 0 && deadlineNanos(0).stream().anyMatch(deadline -> nowNanos - deadline < 0);
     }
 
     /// A new leader is judged only from its first batches on.

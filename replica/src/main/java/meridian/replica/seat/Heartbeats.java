@@ -45,7 +45,8 @@ final class Heartbeats {
         this.guard = guard;
         this.pace = pace;
         turns = new Turns(node.timing(), seat.committee());
-        steadiness = new Steadiness(node.timing(), seat.committee().size(), seat.committee().quorum());
+        steadiness = new Steadiness(
+                node.timing(), seat.committee().size(), seat.committee().quorum());
     }
 
     /// Repeats, at a fixed rate, whatever a member needs to reach this view or to end it.

@@ -156,7 +156,8 @@ final class LeaderWatch {
         BlockHeader base = consensus.backed();
         return new Turn(
                 consensus.leader(),
-                Understudies.neighboursOf(consensus.leader(), seat.committee(), tree.root().roster()),
+                Understudies.neighboursOf(
+                        consensus.leader(), seat.committee(), tree.root().roster()),
                 base == null ? 0 : base.height(),
                 nowNanos,
                 new SlowLeader(node.timing(), node.timeouts(), seat.committee().faults(), nowNanos));
@@ -265,7 +266,8 @@ final class LeaderWatch {
         if (message instanceof Urge urge && urge.equals(urge())) urges.heard(member, seat.now());
         if (message instanceof Voted(var vote) && vote.statement().view() == view)
             votedHeights.merge(member, vote.statement().height(), Math::max);
-        boolean ownSilenceEnds = (member == turn.leader() || turn.isBeside(member)) && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
+        boolean ownSilenceEnds = (member == turn.leader() || turn.isBeside(member))
+                && doubts.of(seat.index(), seat.now()) == Doubt.SILENT;
         if (ownSilenceEnds || message instanceof Nullified || (message instanceof Heartbeat beat && beat.suspects()))
             judge();
     }
@@ -278,9 +280,11 @@ final class LeaderWatch {
         if (turn.isBeside(seat.index())) beatForLeader();
         Link newest = consensus.newest();
         // Every bank's batches wait for a leader that has stopped, and relaying them would only delay its replacement.
-        boolean isHeard = doubts.of(seat.index(), seat.now()) != Doubt.SILENT && !node.silence().isExcused(seat.now());
-        boolean isDue = isHeard && (ticks++ % TICKS_PER_LOOK_AT_MANY == 0
-                || tree.root().heads().byBank().size() <= Roster.FEW_BANKS);
+        boolean isHeard = doubts.of(seat.index(), seat.now()) != Doubt.SILENT
+                && !node.silence().isExcused(seat.now());
+        boolean isDue = isHeard
+                && (ticks++ % TICKS_PER_LOOK_AT_MANY == 0
+                        || tree.root().heads().byBank().size() <= Roster.FEW_BANKS);
         if (newest != null && isDue && !isLeader() && !tree.isFarBehind() && claimBatches(newest))
             raise(Doubt.WITHHOLDING);
         if (mayUrge && !tree.isFarBehind()) urgeIfLate(seat.now());

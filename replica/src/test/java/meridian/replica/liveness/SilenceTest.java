@@ -43,7 +43,7 @@ class SilenceTest {
     }
 
     @ParameterizedTest(name = "{0} ms apart")
-    @CsvSource({"20, 30", "30, 30", "40, 50", "65, 100", "2000, 100"})
+    @CsvSource({"20, 30", "30, 30", "40, 60", "65, 100", "2000, 100"})
     void itsSiteIsHeardInItsPlaceForAsLongAsTheDistanceMakesWorthwhile(long roundTripMillis, long limitMillis) {
         silence.measured(roundTripMillis * MILLI);
         silence.busy(3, 0);

@@ -31,7 +31,8 @@ class SteadinessTest {
 
     private List<Integer> stumblersAfter(long... micros) {
         for (int beat = 0; beat < 400; beat++) {
-            for (int seat = 0; seat < micros.length; seat++) steadiness.beat(seat, beat * 1000L * (50_000 + micros[seat]));
+            for (int seat = 0; seat < micros.length; seat++)
+                steadiness.beat(seat, beat * 1000L * (50_000 + micros[seat]));
         }
         return IntStream.range(0, micros.length)
                 .filter(seat -> steadiness.stumbles(seat, _ -> true))

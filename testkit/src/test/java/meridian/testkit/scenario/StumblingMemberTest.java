@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /// Other tenants take a member's CPU for a few milliseconds at a time, which is too short for any deadline to notice.
 class StumblingMemberTest {
-    private final Consortium consortium = Simulation.withSeed(1).cores(7).sites(4).start();
+    private final Consortium consortium =
+            Simulation.withSeed(1).cores(7).sites(4).start();
 
     @Test
     void itTakesNoTurnUntilItIsSteadyAgain() {
