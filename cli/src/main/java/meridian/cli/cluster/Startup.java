@@ -25,6 +25,9 @@ public final class Startup {
     /// Counted from the last process or bank that came up, so a large cluster on a small machine has the time it needs.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    /// For this long nodes are asked only once the gateways serve. Their answers would take the CPU from their loading.
+    private static final Duration GATEWAYS_FIRST = Duration.ofSeconds(10);
+
     /// From so many on they take longer to open than the nodes, and progress is shown in banks too.
     private static final int MANY_BANKS = 50;
 
@@ -53,8 +56,10 @@ public final class Startup {
         try (var http = new ClusterHttp(cluster)) {
             var banks = cluster.gateways().size() >= MANY_BANKS ? new ServingBanks(cluster, wanted, http) : null;
             await(wanted, banks, this::listening);
+            long listeningNanos = System.nanoTime();
             await(wanted, banks, waiting -> {
-                List<Entry> healthy = healthy(http, waiting);
+                boolean isEarly = System.nanoTime() - listeningNanos < GATEWAYS_FIRST.toNanos();
+                List<Entry> healthy = healthy(http, isEarly ? gatewaysIfAny(waiting) : waiting);
                 return healthy.isEmpty() ? hopeless.apply(waiting) : healthy;
             });
         }
@@ -138,6 +143,13 @@ public final class Startup {
         return waiting.stream()
                 .filter(process -> Files.exists(cluster.listeningFileOf(process)))
                 .toList();
+    }
+
+    private static List<Entry> gatewaysIfAny(List<Entry> waiting) {
+        List<Entry> gateways = waiting.stream()
+                .filter(process -> process.kind() == ProcessKind.GATEWAY)
+                .toList();
+        return gateways.isEmpty() ? waiting : gateways;
     }
 
     private List<Entry> healthy(ClusterHttp http, List<Entry> waiting) {

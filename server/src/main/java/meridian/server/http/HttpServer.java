@@ -85,7 +85,7 @@ public final class HttpServer implements AutoCloseable {
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         CallerCertificate certificate = null;
         if (tls != null) {
-            SSLEngine engine = tls.newEngine(channel.alloc());
+            SSLEngine engine = tls.newEngine();
             channel.pipeline().addLast(new HalfClosingTls(engine, handshakes));
             certificate = new CallerCertificate(tls, engine);
         }

@@ -1,9 +1,5 @@
 package meridian.server.http;
 
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,8 +11,6 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAPublicKey;
 import java.util.List;
-import javax.net.ssl.SSLException;
-import meridian.transport.io.Tls;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -93,16 +87,10 @@ final class ServerIdentity {
                 + " ECDSA on P-256, P-384 or P-521");
     }
 
-    /// The JDK's engine can still write after the caller's `close_notify`. Netty's own cannot.
-    SslContext context() {
+    TlsEngines engines() {
         try {
-            var builder = SslContextBuilder.forServer(key, chain);
-            if (callers != null) builder.trustManager(callers).clientAuth(ClientAuth.OPTIONAL);
-            return builder.sslProvider(SslProvider.JDK)
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .keyStoreType(Tls.KEY_STORE_TYPE)
-                    .build();
-        } catch (SSLException | IllegalArgumentException e) {
+            return new TlsEngines(key, chain, callers);
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(e);
         }
     }

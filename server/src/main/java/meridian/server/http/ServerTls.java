@@ -1,7 +1,5 @@
 package meridian.server.http;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
 import java.lang.System.Logger.Level;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -26,9 +24,9 @@ public final class ServerTls {
 
     private record Sighting(X509Certificate certificate, long timeMillis) {}
 
-    private record Loaded(ServerIdentity identity, SslContext context) {
+    private record Loaded(ServerIdentity identity, TlsEngines engines) {
         Loaded(ServerIdentity identity) {
-            this(identity, identity.context());
+            this(identity, identity.engines());
         }
     }
 
@@ -44,8 +42,8 @@ public final class ServerTls {
         return loaded.identity;
     }
 
-    SSLEngine newEngine(ByteBufAllocator allocator) {
-        return loaded.context.newEngine(allocator);
+    SSLEngine newEngine() {
+        return loaded.engines.next();
     }
 
     /// Takes up these files if they have changed. Returns why they cannot serve, as halfway through a renewal, or null.

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import meridian.protocol.crypto.Ed25519;
+import meridian.server.http.NativeCiphers;
 
 /// Loads the native libraries beside the main thread, which meanwhile reads the settings. Each takes a cold JVM some
 /// tenths of a second, and a restart counts against the ten seconds in which service must resume.
@@ -28,6 +29,7 @@ public final class Preload {
 
     private static void signatures() {
         var _ = Ed25519.SCHEME.signer(new byte[Ed25519.SEED_BYTES]);
+        NativeCiphers.install();
     }
 
     private static void sockets() {
