@@ -28,6 +28,7 @@ import meridian.transport.process.StartupException;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,6 +38,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ServerIdentityTest {
     @TempDir
     Path dir;
+
+    @BeforeAll
+    static void useTheCiphersOfARealProcess() {
+        NativeCiphers.install();
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"RSA", "secp256r1", "secp384r1", "secp521r1"})

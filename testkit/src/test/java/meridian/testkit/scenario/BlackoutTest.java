@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import meridian.replica.follower.FollowerSettings;
@@ -8,6 +9,8 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Costs;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Service resumes in time with the spacing of snapshots that real processes have.
 class BlackoutTest {
@@ -31,6 +34,32 @@ class BlackoutTest {
     @Test
     void alsoJustBeforeTheirNextSnapshotIsWritten() {
         Plots.assertServes(afterABlackout(12 * USUAL_WORK, 24));
+    }
+
+    /// The quorum forms at each point of an opener's rounds of questions, and two members stay without a state.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 700, 1400, 2100, 2800, 3500, 4200, 4900, 5600, 6300, 7000, 7700})
+    void anOpenerDoesNotWaitForMembersThatHaveNoStateYet(int quorumAfterMillis) {
+        Consortium consortium =
+                Simulation.withSeed(quorumAfterMillis).cores(7).banks(7).start();
+        var traffic = consortium.startTraffic(100);
+        consortium.runFor(ofSeconds(2));
+        traffic.stop();
+        var members = consortium.members();
+        consortium.hosts().forEach(Host::cutPower);
+
+        for (int seat = 0; seat < members.size(); seat++) {
+            members.get(seat).start();
+            members.get(seat).holdUp("snapshot", seat < 5 ? ofMillis(quorumAfterMillis) : ofSeconds(60));
+        }
+        consortium.banks().forEach(bank -> bank.gateway().start());
+        consortium.runFor(ofMillis(quorumAfterMillis));
+
+        var deadline = consortium.within(ofSeconds(2));
+        consortium.banks().stream()
+                .map(bank -> bank.account(0).pay(bank.account(1), 1))
+                .toList()
+                .forEach(deadline::awaitCertificate);
     }
 
     /// On twelve shared cores, cold members took about 5 ms to replay each small block.
