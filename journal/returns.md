@@ -37,8 +37,7 @@ So the payer knocks through a member, to which every writer is connected anyway.
 
 **A cover has its announcement's UETR.** If the cover took another id, it and a plain pacs.008 could both be paid, as the model shows. So the announcement's cancel takes the other id.
 
-**A `TxId` beside a UETR.** A pointer on the ledger would double such a payment's operations, so the payer's gateway only notes the pair. That serves a pacs.028, which can say that it does not know.
-A pacs.004 must not use it: a resend at a gateway without the note would reject a return that was paid.
+**A `TxId` beside a UETR.** At first the payer's gateway only noted the pair, which gave wrong answers at the others. [finding-originals.md](finding-originals.md) has what replaced that.
 
 **Wrong guesses.**
 - A return's id came from the name that it gave its payment, so one `RtrId` paid twice, by UETR and by place. It now comes from the credit that is found.

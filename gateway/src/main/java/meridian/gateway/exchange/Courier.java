@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
 import meridian.client.post.Post;
@@ -56,13 +57,29 @@ public final class Courier {
     /// Where one message stands.
     public record Sent(Ticket.Ref ref, Reach reach) {}
 
+    /// The message of a transfer on its way. It is `kept` once either gateway's disk has it, and `over` once its caller
+    /// has waited enough.
+    record Telling(Settlement settled, CompletableFuture<?> kept, CompletableFuture<?> over) {
+        static Telling ofNothing(Settlement settled) {
+            return new Telling(settled, CompletableFuture.allOf(), CompletableFuture.allOf());
+        }
+
+        /// Only the bank's system could bring back a message that is on no disk, so it must not be told to stop.
+        Settlement answer() {
+            return kept.isDone() ? settled : settled.stillPending("message_not_saved");
+        }
+    }
+
     private static final class Errand {
         final Spool.Item item;
-        final CompletableFuture<Void> saved = new CompletableFuture<>();
+        final CompletableFuture<Void> kept = new CompletableFuture<>();
         final CompletableFuture<Void> arrived = new CompletableFuture<>();
         final CompletableFuture<Void> handedOut = new CompletableFuture<>();
+        /// Whether the last write to the spool has succeeded.
+        CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(false);
+
         Reach reach = Reach.NOT_REACHED;
-        /// Null while it waits in the spool for its turn, and once it has ended.
+        /// Null while it waits in the spool for its turn or cannot be read, and once it has ended.
         byte @Nullable [] letter;
 
         Errand(Spool.Item item) {
@@ -107,8 +124,15 @@ public final class Courier {
                 .sorted(Comparator.comparingLong(Spool.Item::madeMs))
                 .forEach(item -> {
                     if (errands.containsKey(item.ref())) spool.remove(item);
-                    else add(item, null).saved.complete(null);
+                    else restore(item);
                 });
+    }
+
+    private void restore(Spool.Item item) {
+        var errand = new Errand(item);
+        errand.saving = CompletableFuture.completedFuture(true);
+        errand.kept.complete(null);
+        add(errand);
     }
 
     /// Ask before a transfer is made. Once it is paid, its message is kept in any case.
@@ -119,25 +143,40 @@ public final class Courier {
     /// Sends the message of a transfer, if that was paid, and gives it a moment to arrive. Any thread may call it.
     ///
     /// @param original what it returns, or null
-    CompletableFuture<?> tellOf(Settlement settled, Hash content, int bank, @Nullable UUID original, byte[] xml) {
+    Telling tellOf(Settlement settled, Hash content, int bank, @Nullable UUID original, byte[] xml) {
         OptionalInt keyId = keys.keyIdBehind(settled.salt(), content);
-        if (!settled.answer().isApplied() || keyId.isEmpty() || bank < 0) return CompletableFuture.allOf();
+        if (!settled.answer().isApplied() || keyId.isEmpty() || bank < 0) return Telling.ofNothing(settled);
         var paid =
                 new Note.Paid(settled.id(), keyId.getAsInt(), Bytes.fromHex(settled.salt(), Seal.SALT_BYTES), original);
-        return send(bank, new Note.Notice(paid, new Bytes(xml)), PATIENCE_NANOS, errand -> errand.arrived);
+        var kept = new CompletableFuture<Void>();
+        return new Telling(
+                settled,
+                kept,
+                send(bank, new Note.Notice(paid, new Bytes(xml)), PATIENCE_NANOS, errand -> errand.arrived, kept));
     }
 
-    /// Completes once the other bank's system has it, or after a moment. Any thread may call it.
+    /// Completes once the other bank's system has it, or after a moment. It fails with an
+    /// [UnavailableException] if no disk has it. Any thread may call it.
     CompletableFuture<Sent> deliver(int bank, Bytes xml, Duration timeout) {
+        var kept = new CompletableFuture<Void>();
         return send(
-                bank,
-                new Note.Notice(null, xml),
-                Math.min(timeout.toNanos(), PATIENCE_NANOS),
-                errand -> errand.handedOut);
+                        bank,
+                        new Note.Notice(null, xml),
+                        Math.min(timeout.toNanos(), PATIENCE_NANOS),
+                        errand -> errand.handedOut,
+                        kept)
+                .thenApply(sent -> {
+                    if (kept.isDone() || sent.reach() == Reach.TOO_MANY_MESSAGES) return sent;
+                    throw new UnavailableException("the gateway cannot save this message; send it again");
+                });
     }
 
     private CompletableFuture<Sent> send(
-            int bank, Note.Notice notice, long waitNanos, Function<Errand, CompletableFuture<Void>> awaited) {
+            int bank,
+            Note.Notice notice,
+            long waitNanos,
+            Function<Errand, CompletableFuture<Void>> awaited,
+            CompletableFuture<Void> kept) {
         var answer = new CompletableFuture<Sent>();
         Ticket.Ref ref = notice.ref(gateway.bank());
         byte[] letter = Note.encode(notice);
@@ -145,11 +184,13 @@ public final class Courier {
             Side side = notice.paid() == null ? Side.TO : Side.PAID;
             Errand errand = taken.contains(ref) ? null : errand(side, bank, ref, letter);
             if (errand == null) {
+                if (taken.contains(ref)) kept.complete(null);
                 answer.complete(new Sent(ref, taken.contains(ref) ? Reach.TAKEN : Reach.TOO_MANY_MESSAGES));
                 return;
             }
+            var _ = errand.kept.thenAccept(kept::complete);
             Runnable report = () -> {
-                var _ = errand.saved.thenRun(() -> answer.complete(new Sent(ref, errand.reach)));
+                var _ = errand.saving.thenRun(() -> answer.complete(new Sent(ref, errand.reach)));
             };
             loop.after(waitNanos, report);
             var _ = awaited.apply(errand).thenRun(report);
@@ -161,6 +202,7 @@ public final class Courier {
         Errand errand = errands.get(noted.ref());
         if (errand == null || errand.item.bank() != from || errand.reach.isAtLeast(noted.reach())) return;
         errand.reach = noted.reach();
+        errand.kept.complete(null);
         errand.arrived.complete(null);
         if (errand.reach.isAtLeast(Reach.HANDED_OUT)) errand.handedOut.complete(null);
         if (errand.reach != Reach.TAKEN) return;
@@ -173,29 +215,37 @@ public final class Courier {
     private @Nullable Errand errand(Side side, int bank, Ticket.Ref ref, byte[] letter) {
         Errand known = errands.get(ref);
         if (known != null) {
+            save(known, letter);
             post(bank, letter, PATIENCE_NANOS);
             return known;
         }
         if (side == Side.TO && !hasRoom(side, bank)) return null;
-        Errand errand = add(new Spool.Item(side, bank, ref, loop.wallMillis(), letter.length), letter);
-        var _ = spool.put(errand.item, letter)
-                .thenAcceptAsync(
-                        isSaved -> {
-                            if (isSaved && laneTo(bank).waiting.contains(errand)) errand.letter = null;
-                            errand.saved.complete(null);
-                        },
-                        loop::post);
+        var errand = new Errand(new Spool.Item(side, bank, ref, loop.wallMillis(), letter.length));
+        errand.letter = letter;
+        save(errand, letter);
+        add(errand);
         return errand;
     }
 
-    private Errand add(Spool.Item item, byte @Nullable [] letter) {
-        var errand = new Errand(item);
-        errand.letter = letter;
+    /// Unless it is saved, or being saved.
+    private void save(Errand errand, byte[] letter) {
+        if (errand.saving.getNow(true)) return;
+        errand.saving = spool.put(errand.item, letter)
+                .thenApplyAsync(
+                        isSaved -> {
+                            if (isSaved && laneTo(errand.item.bank()).waiting.contains(errand)) errand.letter = null;
+                            if (isSaved) errand.kept.complete(null);
+                            return isSaved;
+                        },
+                        loop::post);
+    }
+
+    private void add(Errand errand) {
+        Spool.Item item = errand.item;
         errands.put(item.ref(), errand);
         roomFor(item.side()).charge(item.bank(), errand.weight());
         laneTo(item.bank()).waiting.add(errand);
         advance(item.bank());
-        return errand;
     }
 
     private void advance(int bank) {
@@ -204,20 +254,23 @@ public final class Courier {
             Errand next = lane.waiting.removeFirst();
             lane.repeated++;
             inMemory.charge(bank, next.weight());
-            if (next.letter == null) next.letter = spool.read(next.item);
             repeat(next, loop.nanoTime());
         }
     }
 
     private void repeat(Errand errand, long sinceNanos) {
-        byte[] letter = errand.letter;
-        if (letter == null || errand.item.hasExpired(loop.wallMillis())) {
+        if (!errand.equals(errands.get(errand.item.ref())) || errand.item.hasExpired(loop.wallMillis())) {
             end(errand);
             return;
         }
         long least = errand.arrived.isDone() ? PATIENCE_NANOS : LEAST_PAUSE_NANOS;
         long pauseNanos = Math.clamp((loop.nanoTime() - sinceNanos) / 3, least, LONGEST_PAUSE_NANOS);
-        post(errand.item.bank(), letter, Math.min(pauseNanos, PATIENCE_NANOS));
+        if (errand.letter == null) errand.letter = spool.read(errand.item);
+        byte[] letter = errand.letter;
+        if (letter != null) {
+            save(errand, letter);
+            post(errand.item.bank(), letter, Math.min(pauseNanos, PATIENCE_NANOS));
+        }
         loop.after(pauseNanos, () -> repeat(errand, sinceNanos));
     }
 

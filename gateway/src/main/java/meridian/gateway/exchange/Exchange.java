@@ -252,7 +252,7 @@ public final class Exchange {
             loop.post(() -> post.tell(payee, Note.unpaid(ref, answer.height(), answer.index())));
         }
 
-        private CompletableFuture<?> tellOf(int position, Settlement settlement) {
+        private Courier.Telling tellOf(int position, Settlement settlement) {
             Payment payment = payments.get(position);
             return courier.tellOf(
                     settlement, payment.transaction().content(), payment.payeeBank(), null, cuttings.get(position));
@@ -261,10 +261,13 @@ public final class Exchange {
         /// A resend tells again, since the gateway that paid may have been lost.
         CompletableFuture<List<Settlement>> tellOf(List<Settlement> settlements, Settler settler) {
             if (isShownFirst) return completedFuture(settlements);
-            return CompletableFuture.allOf(IntStream.range(0, payments.size())
-                            .mapToObj(i -> tellOf(i, settlements.get(i)))
-                            .toArray(CompletableFuture<?>[]::new))
-                    .thenApplyAsync(_ -> settlements, settler.executor());
+            List<Courier.Telling> all = IntStream.range(0, payments.size())
+                    .mapToObj(i -> tellOf(i, settlements.get(i)))
+                    .toList();
+            return CompletableFuture.allOf(
+                            all.stream().map(Courier.Telling::over).toArray(CompletableFuture<?>[]::new))
+                    .thenApplyAsync(
+                            _ -> all.stream().map(Courier.Telling::answer).toList(), settler.executor());
         }
 
         /// In Base64. Empty unless this request heard one that fits the answer: another gateway may have heard

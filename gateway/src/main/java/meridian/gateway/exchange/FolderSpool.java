@@ -18,7 +18,8 @@ import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
-/// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and stops nothing.
+/// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and its callers try
+/// again.
 record FolderSpool(Path folder) implements Spool {
     private static final System.Logger LOG = System.getLogger(FolderSpool.class.getName());
     private static final Pattern NAME =

@@ -3,10 +3,12 @@ package meridian.gateway.exchange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
@@ -37,6 +39,10 @@ final class Notices {
     private final Tray tray;
     private final Room room = new Room(MAX_BYTES_OF_A_BANK, 4 * MAX_BYTES_OF_A_BANK);
     private final Map<Ticket.Ref, Courier.Reach> held = new HashMap<>();
+    /// Those that are held and not on disk. Their senders are not told that they are in the inbox.
+    private final Map<Ticket.Ref, Spool.Item> unsaved = new HashMap<>();
+
+    private final Set<Ticket.Ref> saving = new HashSet<>();
     private final SequencedSet<Ticket.Ref> taken = new LinkedHashSet<>();
 
     Notices(Gateway gateway, Loop loop, Post post, Credits credits, Tray tray, Spool spool) {
@@ -59,7 +65,9 @@ final class Notices {
     }
 
     private boolean isRestoredOrDropped(Spool.Item item) {
-        byte[] letter = isKnown(item.ref()) || item.hasExpired(loop.wallMillis()) ? null : spool.read(item);
+        boolean isWanted = !isKnown(item.ref()) && !item.hasExpired(loop.wallMillis());
+        byte[] letter = isWanted ? spool.read(item) : null;
+        if (isWanted && letter == null) return false;
         try {
             if (letter != null
                     && Reader.decode(letter, Note.VARIANTS::read) instanceof Note.Notice notice
@@ -80,14 +88,27 @@ final class Notices {
         int from = line.bank();
         Ticket.Ref ref = notice.ref(from);
         if (!isKnown(ref) && !room.isFull(from)) {
-            byte[] letter = Note.encode(notice);
-            var item = new Spool.Item(Spool.Side.FROM, from, ref, loop.wallMillis(), letter.length);
-            if (admit(item, notice)) {
-                var _ = spool.put(item, letter);
-            }
+            var item = new Spool.Item(Spool.Side.FROM, from, ref, loop.wallMillis(), Note.encode(notice).length);
+            if (admit(item, notice)) unsaved.put(ref, item);
         }
+        Spool.Item due = unsaved.get(ref);
+        if (due != null && saving.add(ref)) save(due, notice, line);
+        acknowledge(ref, line);
+    }
+
+    private void save(Spool.Item item, Note.Notice notice, Line line) {
+        var _ = spool.put(item, Note.encode(notice))
+                .thenAccept(isSaved -> loop.post(() -> {
+                    saving.remove(item.ref());
+                    if (isSaved) unsaved.remove(item.ref());
+                    acknowledge(item.ref(), line);
+                }));
+    }
+
+    private void acknowledge(Ticket.Ref ref, Line line) {
         Courier.Reach reach = taken.contains(ref) ? Courier.Reach.TAKEN : held.get(ref);
-        if (reach != null) line.reply(Note.encode(new Note.Noted(ref, reach)));
+        if (reach == null || (reach == Courier.Reach.IN_INBOX && unsaved.containsKey(ref))) return;
+        line.reply(Note.encode(new Note.Noted(ref, reach)));
     }
 
     /// False while the feed lacks its credit.
@@ -108,6 +129,7 @@ final class Notices {
             room.charge(from, -weight);
             reached(from, ref, Courier.Reach.TAKEN);
             held.remove(ref);
+            unsaved.remove(ref);
             spool.remove(item);
             taken.add(ref);
             if (taken.size() > TAKEN_KEPT) taken.removeFirst();

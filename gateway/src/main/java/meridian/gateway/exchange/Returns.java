@@ -70,7 +70,7 @@ final class Returns {
                 await,
                 loop.nanoTime() + timeout.plus(AFTERWARDS).toNanos());
         var last = new HashMap<List<UUID>, CompletableFuture<?>>();
-        var all = new ArrayList<CompletableFuture<Settlement>>();
+        var all = new ArrayList<CompletableFuture<Courier.Telling>>();
         var ones = new ArrayList<One>();
         var told = new ArrayList<CompletableFuture<?>>();
         for (int i = 0; i < returns.size(); i++) {
@@ -78,9 +78,11 @@ final class Returns {
             ones.add(one);
             List<UUID> original =
                     returns.get(i).original().ids(gateway.genesis().roster());
-            all.add(last.getOrDefault(original, CompletableFuture.allOf()).thenCompose(_ -> one.settle()));
+            all.add(last.getOrDefault(original, CompletableFuture.allOf())
+                    .thenCompose(_ -> one.settle())
+                    .thenApply(one::tell));
             last.put(original, all.getLast());
-            told.add(all.getLast().thenCompose(one::tell));
+            told.add(all.getLast().thenCompose(Courier.Telling::over));
         }
         var ended = CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, _) -> room.release(weight))
@@ -90,6 +92,7 @@ final class Returns {
         return ended.thenApplyAsync(
                 _ -> IntStream.range(0, returns.size())
                         .mapToObj(i -> all.get(i)
+                                .thenApply(Courier.Telling::answer)
                                 .getNow(Settler.underWay(ones.get(i).sent.id())))
                         .toList(),
                 settler.executor());
@@ -189,9 +192,9 @@ final class Returns {
                             : completedFuture(Optional.of(Obstacle.TOO_MANY_MESSAGES)));
         }
 
-        CompletableFuture<?> tell(Settlement settled) {
+        Courier.Telling tell(Settlement settled) {
             return credit == null
-                    ? CompletableFuture.allOf()
+                    ? Courier.Telling.ofNothing(settled)
                     : courier.tellOf(
                             settled, sent.transaction().content(), credit.from().bank(), credit.id(), cutting);
         }

@@ -33,7 +33,7 @@ public interface Spool {
     /// Completes on any thread, with whether it would now survive a power cut.
     CompletableFuture<Boolean> put(Item item, byte[] letter);
 
-    /// Null if it is lost.
+    /// Null if it cannot be read just now.
     byte @Nullable [] read(Item item);
 
     /// It follows any [#put] of that item. A crash may undo it.

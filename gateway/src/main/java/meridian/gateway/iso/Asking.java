@@ -8,8 +8,14 @@ import java.util.concurrent.CompletableFuture;
 /// How a [Settler] asks the payee's bank before it pays.
 public interface Asking {
     /// For what a bank cannot refuse. Its feed still tells it that a message belongs to the credit.
-    Asking NOBODY = (_, pay, _) -> completedFuture(new Decision.Accepted(
-            pay, requireNonNull(pay.instruction().to()), pay.instruction().deadlineMs()));
+    /// A return whose id another copy has just pointed elsewhere has no claim there, so it waits for its resend.
+    Asking NOBODY = (_, pay, _) -> completedFuture(
+            pay.id().equals(pay.instruction().identity().uetr())
+                    ? new Decision.Accepted(
+                            pay,
+                            requireNonNull(pay.instruction().to()),
+                            pay.instruction().deadlineMs())
+                    : new Decision.Wait(pay.id(), Obstacle.AMBIGUOUS_ORIGINAL));
 
     /// Completes by the transaction's deadline on the ledger's clock, with what to do in place of paying unasked: see
     /// [Decision.Accepted] and

@@ -34,6 +34,17 @@ public record Settlement(
         return new Settlement(shown, answer, salt, stored, placeOf(applied), "");
     }
 
+    /// For one that has applied, and must be sent again all the same.
+    public Settlement stillPending(String reason) {
+        return new Settlement(
+                id,
+                Answer.uncertified(Status.PENDING, reason),
+                "",
+                null,
+                Ids.position(answer.height(), answer.index()),
+                "");
+    }
+
     Settlement thoughSimilar(Stored applied) {
         return new Settlement(id, answer, salt, stored, "", placeOf(applied));
     }

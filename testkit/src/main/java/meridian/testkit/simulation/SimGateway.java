@@ -103,7 +103,7 @@ public final class SimGateway extends Host {
         spool = new SimSpool();
     }
 
-    SimSpool spool() {
+    public SimSpool spool() {
         return spool;
     }
 

@@ -8,8 +8,14 @@ import meridian.gateway.exchange.Spool;
 import org.jspecify.annotations.Nullable;
 
 /// It outlives a process, and ends with its disk.
-final class SimSpool implements Spool {
+public final class SimSpool implements Spool {
     private final Map<Item, byte[]> letters = new LinkedHashMap<>();
+    private boolean isFailing;
+
+    /// Meanwhile it can neither write nor read a message.
+    public void setFailing(boolean fails) {
+        isFailing = fails;
+    }
 
     @Override
     public List<Item> items(Side side) {
@@ -18,13 +24,13 @@ final class SimSpool implements Spool {
 
     @Override
     public CompletableFuture<Boolean> put(Item item, byte[] letter) {
-        letters.put(item, letter);
-        return CompletableFuture.completedFuture(true);
+        if (!isFailing) letters.put(item, letter);
+        return CompletableFuture.completedFuture(!isFailing);
     }
 
     @Override
     public byte @Nullable [] read(Item item) {
-        return letters.get(item);
+        return isFailing ? null : letters.get(item);
     }
 
     @Override

@@ -187,6 +187,20 @@ class FailoverTest {
     }
 
     @Test
+    void aDeposedWriterWithNoQuorumDoesNotCallUnknownWhatItHasYetToIndex() {
+        writer.hangIndex();
+        Operation paid = transfer(1);
+        assertTrue(await(writer.submit(paid, null, Await.COMMIT, ofSeconds(5))).isApplied());
+        var _ = spare.core().takeOver(ofSeconds(5));
+        consortium.runFor(ofSeconds(2));
+        consortium.network().isolate(List.of(writer));
+        consortium.runFor(ofSeconds(3));
+
+        Status again = send(writer, paid).status();
+        assertTrue(again == Status.APPLIED || again == Status.PENDING, again.toString());
+    }
+
+    @Test
     void aSpareThatIsCutOffTurnsAwayAllButWhatItKnowsToBePaid() {
         Operation old = transfer(1);
         send(spare, old);

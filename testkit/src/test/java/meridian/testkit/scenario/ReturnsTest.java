@@ -20,6 +20,10 @@ import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.message.Question;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.BankSystems;
@@ -214,6 +218,81 @@ class ReturnsTest {
         consortium.runFor(Duration.ofSeconds(2));
         restartBoth();
         assertEquals(List.of(List.of(), List.of()), List.of(toldAt(payer), toldAt(payee)));
+    }
+
+    @Test
+    void aReturnIsNotFinalUntilItsMessageIsOnADisk() {
+        var part = new Part(PAYEE, paid(10), "a", 1);
+        for (SimGateway each : List.of(payer, payee)) each.spool().setFailing(true);
+        assertEquals(Verdict.pending("message_not_saved"), giveBack(payee, part));
+        payee.spool().setFailing(false);
+        assertEquals(Verdict.PAID, giveBack(payee, part));
+        restartBoth();
+
+        assertEquals(List.of(Kind.RETURN, Kind.RETURN), toldAt(payer), "each attempt had a MsgId of its own");
+    }
+
+    @Test
+    void aRecallIsInTheInboxOnlyOnceItIsOnThatDisk() {
+        systems.poll(payee, 0, Duration.ZERO, _ -> {});
+        payee.spool().setFailing(true);
+        consortium.runFor(Duration.ofSeconds(5));
+        assertEquals(Courier.Reach.NOT_REACHED, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        payee.spool().setFailing(false);
+        assertEquals(Courier.Reach.IN_INBOX, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        payer.wipe();
+        restartBoth();
+
+        assertEquals(List.of(Kind.RECALL), toldAt(payee));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void theOnlyCopyOfAMessageOutlivesAFailureToReadIt(boolean isTheSenders) {
+        assertEquals(Verdict.PAID, giveBack(payee, new Part(PAYEE, paid(10), "a", 1)));
+        SimGateway keeper = isTheSenders ? payee : payer;
+        (isTheSenders ? payer : payee).wipe();
+        keeper.spool().setFailing(true);
+        restartBoth();
+        keeper.spool().setFailing(false);
+        consortium.runFor(Duration.ofSeconds(6));
+
+        assertEquals(List.of(Kind.RETURN), toldAt(payer));
+    }
+
+    @Test
+    @KnownBug("payee_silent")
+    void aBankWhoseFeedTakesLongToReadIsPaidItsFirstTransfer() {
+        var reading = consortium
+                .network()
+                .drop(envelope -> envelope.isFrom(payee)
+                        && envelope.message() instanceof ClientMessage.Query query
+                        && query.question() instanceof Question.Feed);
+        consortium.after(Duration.ofSeconds(10), reading::end);
+        systems.poll(payee, 0, Duration.ZERO, _ -> {});
+        var offer = new Offer(0, consortium.bank(0).newId());
+        Pacs002.Entry first = await(then -> systems.send(payer, offer, systems.pacs009(offer, PAYEE, 1), LONG, then));
+
+        ExpectedFailure.promise(() -> assertEquals(Verdict.PAID, first.verdict()));
+    }
+
+    @Test
+    @KnownBug("payee_silent")
+    void aVerdictOutlivesTheLineThatItWasSentOn() {
+        var _ = paid(1);
+        var offer = new Offer(0, consortium.bank(0).newId());
+        var statuses = new ArrayList<Pacs002.Entry>();
+        var _ = toldAt(payee);
+        systems.send(payer, offer, systems.pacs008(offer, PAYEE, 1), LONG, statuses::add);
+        consortium.runFor(Duration.ofMillis(500));
+        Tray.Page page = await(then -> systems.poll(payee, 0, Duration.ZERO, then));
+        var outage = consortium.network().drop(envelope -> envelope.carries(PostMessage.Carry.class));
+        systems.judge(payee, ((Delivery.Offered) page.messages().getFirst()).ticket(), "");
+        consortium.after(Duration.ofMillis(3500), outage::end);
+        consortium.await("its status", () -> !statuses.isEmpty());
+
+        ExpectedFailure.promise(
+                () -> assertEquals(Verdict.PAID, statuses.getFirst().verdict()));
     }
 
     private void restartBoth() {

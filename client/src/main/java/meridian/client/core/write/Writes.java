@@ -145,7 +145,9 @@ public final class Writes {
 
     /// No writer can be reached, and without a quorum none can take over. Known ids still have their outcomes.
     public void answerWithoutWriter(Submission submission) {
-        lookUp(submission, Denial.unknown(Reasons.NO_QUORUM, false));
+        // What the index has yet to take may hold an outcome that this gateway gave while it wrote.
+        Status ofTheRest = tenure.chain().unindexedOperations() > 0 ? Status.PENDING : Status.UNKNOWN;
+        lookUp(submission, new Denial(ofTheRest, Reasons.NO_QUORUM, false));
 
         callers.leavePending(submission, Reasons.NOT_THE_WRITER);
     }
