@@ -155,7 +155,6 @@ final class HttpGateway {
         String path = appendAccount(new StringBuilder("/v1/accounts/"), account)
                 .append("?min_height=")
                 .append(minHeight)
-                .append("&own_floor=true")
                 .toString();
         connections.send(request(HttpMethod.GET, path, ""), response -> {
             if (response == null || response.status().code() != 200) {

@@ -71,8 +71,7 @@ final class SdkDoor implements Door {
 
     @Override
     public void read(long account, long minHeight, BalanceListener listener) {
-        var _ = gateway.withOwnFloor()
-                .balance(AccountId.ofKey(account), minHeight, TIMEOUT)
+        var _ = gateway.balance(AccountId.ofKey(account), minHeight, TIMEOUT)
                 .whenComplete((proof, failure) -> {
                     if (failure != null) listener.failed();
                     else
