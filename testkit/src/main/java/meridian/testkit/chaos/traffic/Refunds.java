@@ -7,7 +7,6 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.function.Supplier;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.traffic.Api.Reply;
 import meridian.testkit.chaos.traffic.Script.Account;
@@ -19,9 +18,6 @@ final class Refunds {
     private static final int PAYMENTS = 10;
     private static final int AMOUNT = 10;
     private static final int PART = 4;
-
-    /// After this long, as in an outage, a part that holds up another may be cancelled by it.
-    private static final Duration ABANDONED = Duration.ofSeconds(7);
 
     private final SplittableRandom dice;
     private final Script script;
@@ -51,13 +47,13 @@ final class Refunds {
 
     private void payAndReturn(UUID id) throws InterruptedException {
         String payment = Pacs.envelope("refunded", 1, Remittances.transaction(id, payer, payee, AMOUNT));
-        expect("the payment " + id, "ACSC", settle(payer, "/v1/pacs.008", () -> payment, dice));
-        long beganNanos = System.nanoTime();
+        expect("the payment " + id, "ACSC", settle("/v1/pacs.008", payment));
+        var resends = new Resends();
         var sending = new ArrayList<FutureTask<String>>();
         for (int i = 0; i < 6; i++) {
             SplittableRandom own = dice.split();
             int part = i % 3;
-            sending.add(new FutureTask<>(() -> settle(payee, "/v1/messages", () -> pacs004(id, part, own), own)));
+            sending.add(new FutureTask<>(() -> giveBack(id, part, own, resends)));
             Thread.startVirtualThread(sending.getLast());
         }
         try {
@@ -68,7 +64,7 @@ final class Refunds {
                     "the copies of the returns of " + id,
                     first.toString(),
                     statuses.subList(3, 6).toString());
-            boolean isAbandoned = first.contains("RJCTDS02") && System.nanoTime() - beganNanos > ABANDONED.toNanos();
+            boolean isAbandoned = first.contains("RJCTDS02") && resends.excuseCancelOf(first.indexOf("RJCTDS02"));
             expect(
                     "the returns of " + id,
                     isAbandoned ? "[ACSC, ACSC, RJCTDS02]" : "[ACSC, ACSC, RJCTAM09]",
@@ -79,7 +75,7 @@ final class Refunds {
             sending.forEach(each -> each.cancel(true));
         }
         String request = "<FIToFIPmtStsReq><TxInf><OrgnlUETR>" + id + "</OrgnlUETR></TxInf></FIToFIPmtStsReq>";
-        String status = settle(payer, "/v1/messages", () -> request, dice);
+        String status = settle("/v1/messages", request);
         payer.teller().recorder().expect(Promise.BANKS_AGREE, "a pacs.028 of " + id, "ACSC", status);
     }
 
@@ -95,11 +91,29 @@ final class Refunds {
                         payee.teller().amount(PART));
     }
 
-    /// Returns the final status, and any code.
-    private static String settle(Account sender, String path, Supplier<String> message, SplittableRandom own)
+    private String giveBack(UUID original, int part, SplittableRandom own, Resends resends)
             throws InterruptedException {
+        return untilFinal(() -> {
+            Api way = payee.teller().api().attempt(own);
+            long sentNanos = System.nanoTime();
+            Reply reply = way.post("/v1/messages", pacs004(original, part, own));
+            resends.add(part, way.chosen().get().name(), sentNanos, System.nanoTime(), reply);
+            return reply;
+        });
+    }
+
+    private String settle(String path, String message) throws InterruptedException {
+        return untilFinal(() -> payer.teller().api().attempt(dice).post(path, message));
+    }
+
+    private interface Attempt {
+        Reply make() throws InterruptedException;
+    }
+
+    /// Returns the final status, and any code.
+    private static String untilFinal(Attempt attempt) throws InterruptedException {
         while (true) {
-            Reply reply = sender.teller().api().attempt(own).post(path, message.get());
+            Reply reply = attempt.make();
             String status = reply.code() == 200 ? Elements.text(reply.text(), "TxSts") : "PDNG";
             if (!status.equals("PDNG")) return status + Elements.text(reply.text(), "Cd");
             Thread.sleep(RETRY_PAUSE);
