@@ -72,7 +72,8 @@ public final class Rehearsal {
         return base.roster();
     }
 
-    private long height() {
+    /// Of the node's own last block.
+    public long height() {
         return base.commit().height();
     }
 

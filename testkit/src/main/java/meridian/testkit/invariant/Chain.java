@@ -53,6 +53,7 @@ public final class Chain {
     private final BiConsumer<Integer, Placement> placed;
     private final List<Commit> commits = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
+    private final List<Roster> rosters = new ArrayList<>();
     private final Map<Integer, Head> heads = new HashMap<>();
     private final Map<AccountId, TreeMap<Long, Optional<AccountState>>> history = new HashMap<>();
     private final Map<Kind, Long> applied = new EnumMap<>(Kind.class);
@@ -69,6 +70,7 @@ public final class Chain {
         this.model = new ReferenceLedger(opening, roster(), membership().rules().at(1), domain);
         this.placed = placed;
         commits.add(ledger.commit());
+        rosters.add(roster());
         compareState(opening.keySet());
     }
 
@@ -91,6 +93,11 @@ public final class Chain {
 
     public Roster roster() {
         return ledger.roster();
+    }
+
+    /// As the block of that height left it.
+    public Roster rosterAt(long height) {
+        return rosters.get(Math.toIntExact(height));
     }
 
     public MembershipState membership() {
@@ -159,6 +166,7 @@ public final class Chain {
         Roster before = roster();
         ExecutedBlock executed = ledger.execute(block);
         commits.add(executed.commit());
+        rosters.add(roster());
         blocks.add(block);
         operations += expected.size();
         List<Outcome> actual = outcomesOf(executed);

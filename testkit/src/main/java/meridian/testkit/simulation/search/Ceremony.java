@@ -148,27 +148,38 @@ public final class Ceremony {
 
     /// Returns the blocks that the plan adds to this node's chain.
     private List<Block> plan(Rehearsal rehearsal, List<Report.Signed> reports) {
+        recallFormerGovernors(rehearsal, reports);
         try {
             lastPlan = rehearsal.plan(reports, List.of());
         } catch (MalformedException refusal) {
-            if (recallFormerGovernors(rehearsal.roster(), refusal, reports)) return plan(rehearsal, reports);
             throw PROGRESS.broken("the banks can make no plan: " + refusal.getMessage());
         }
         return rehearsal.played();
     }
 
-    /// A bank that lost its vote above the planner's stored blocks takes part once the refusal names it.
-    private boolean recallFormerGovernors(Roster stored, MalformedException refusal, List<Report.Signed> reports) {
-        String why = String.valueOf(refusal.getMessage());
-        if (!formerGovernors.isEmpty() || !why.startsWith("too few reports")) return false;
-        for (Bank former : stored.governors()) {
-            if (!takesPart(former.index()) && why.contains(former.name()))
-                formerGovernors.add(roster.bank(former.index()));
+    /// A plan needs over two thirds of the governors at the planner's last stored block too. If the reports fall short
+    /// of that by the checker's own count, the refusal must name just the missing banks, which then take part.
+    private void recallFormerGovernors(Rehearsal rehearsal, List<Report.Signed> reports) {
+        List<Bank> governors = consortium.chain().rosterAt(rehearsal.height()).governors().stream()
+                .filter(bank -> !bank.suspended())
+                .map(bank -> roster.bank(bank.index()))
+                .toList();
+        List<Bank> missing = governors.stream()
+                .filter(bank -> !takesPart(bank.index()) || bank.suspended())
+                .toList();
+        if (3 * missing.size() < governors.size()) return;
+        String names = String.join(", ", missing.stream().map(Bank::name).toList());
+        try {
+            rehearsal.plan(reports, List.of());
+            throw CERTIFIED_IS_TRUE.broken("a plan was made without " + names);
+        } catch (MalformedException refusal) {
+            String why = String.valueOf(refusal.getMessage());
+            PROGRESS.require(why.endsWith("not reported: " + names), () -> names + " must report, but: " + why);
         }
+        missing.stream().filter(bank -> !bank.suspended()).forEach(formerGovernors::add);
         formerGovernors.forEach(bank -> volunteers.add(bank.index()));
         stopGateways();
         formerGovernors.forEach(bank -> reports.add(report(bank)));
-        return !formerGovernors.isEmpty();
     }
 
     /// Other participants stay silent, and their gateways go on running.
