@@ -44,6 +44,10 @@ final class StateTransfer {
     /// A heap of this many states has room for the new one beside the old and a snapshot's copy, with all their hashes.
     private static final int HEAP_IN_STATES = 6;
 
+    /// After a no, it waits for this many ticks for an offer to act on as it arrives. By the next tick each is old
+    /// again, and its holder may have replaced the snapshot.
+    private static final int TICKS_FOR_A_FRESH_OFFER = 4;
+
     private record Asked(Peer.Node peer, long height, long nanos) {}
 
     private final Context context;
@@ -69,6 +73,7 @@ final class StateTransfer {
     private int missingAtCheck;
     private boolean crawls;
     private int failedManifests;
+    private int ticksToWait;
     private volatile CatchupStatus.@Nullable Transfer progress;
 
     StateTransfer(Context context, BlockFetcher fetcher, Lineage lineage, Catchup.Voting voting) {
@@ -91,6 +96,10 @@ final class StateTransfer {
     void onOffer(Peer.Node from, List<SnapshotOffer> snapshots) {
         market.offered(from, snapshots);
         if (download != null) request(download);
+        else if (asked == null && ticksToWait > 0 && context.status().phase() != Phase.DIVERGED)
+            market.best(this::isWanted)
+                    .filter(height -> worthAsking(height).contains(from))
+                    .ifPresent(height -> askForManifest(from, height));
     }
 
     void onManifest(Peer.Node from, FollowMessage.Manifest head) {
@@ -136,6 +145,7 @@ final class StateTransfer {
         if (asked != null && asked.peer().equals(from)) {
             shunned.forLapse(from);
             asked = null;
+            ticksToWait = TICKS_FOR_A_FRESH_OFFER;
         }
         if (download != null && download.height() == message.height()) download.withdrawFrom(from);
     }
@@ -159,7 +169,7 @@ final class StateTransfer {
         Download current = download;
         fetcher.yieldToTransfer(current != null && isSureToArrive(current));
         if (current == null) {
-            if (asked == null) market.best(this::isWanted).ifPresent(this::askForManifest);
+            if (asked == null) market.best(this::isWanted).ifPresent(this::askUnlessWaiting);
             return;
         }
         for (Peer.Node silent : current.silentSince(overdueNanos)) {
@@ -267,12 +277,26 @@ final class StateTransfer {
         return context.follower().genesis().opening().accounts() / ACCOUNTS_PER_WORK;
     }
 
-    /// Watchers are asked only for want of others, and silence moves the turn on, so liars cannot keep it among them.
-    private void askForManifest(long height) {
+    private void askUnlessWaiting(long height) {
+        if (ticksToWait > 0) ticksToWait--;
+        else askForManifest(height);
+    }
+
+    /// Watchers are asked only for want of others.
+    private List<Peer.Node> worthAsking(long height) {
         List<Peer.Node> all = market.holders(height);
         List<Peer.Node> seated = all.stream().filter(context::mayHoldSeat).toList();
-        List<Peer.Node> holders = seated.isEmpty() ? all : seated;
-        Peer.Node holder = holders.get(Math.floorMod(failedManifests, holders.size()));
+        return seated.isEmpty() ? all : seated;
+    }
+
+    /// Silence moves the turn on, so liars cannot keep it among them.
+    private void askForManifest(long height) {
+        List<Peer.Node> holders = worthAsking(height);
+        askForManifest(holders.get(Math.floorMod(failedManifests, holders.size())), height);
+    }
+
+    private void askForManifest(Peer.Node holder, long height) {
+        ticksToWait = 0;
         asked = new Asked(holder, height, loop.nanoTime());
         context.send(holder, new WantManifest(height));
     }

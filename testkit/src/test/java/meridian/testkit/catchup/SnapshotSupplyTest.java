@@ -40,6 +40,22 @@ class SnapshotSupplyTest {
         assertTrue(consortium.members().stream().allMatch(node -> offered(node).size() <= 1));
     }
 
+    /// Each offer is out of date by the node's next tick.
+    @Test
+    void aNodeGetsASnapshotThoughEachIsReplacedWithinAFewBlocks() {
+        var hasty = Stories.SETTINGS.withSizes(200, 0, 16 << 10);
+        Consortium consortium = busy(plan(4).standbys(1).tuned(tuning -> tuning.with(hasty)));
+        SimNode empty = consortium.node("standby-1");
+        empty.wipe();
+        empty.loseOpeningBalances();
+        consortium.startTraffic(100);
+        advance(consortium, 100);
+
+        empty.start();
+
+        awaitCurrent(consortium, ofSeconds(5), List.of(empty));
+    }
+
     /// Five watchers have begun first, each with a snapshot of its own, and never finish.
     @Test
     void slowStandbysKeepTheirSnapshotsBesideEachOtherAndBeforeWatchers() {
