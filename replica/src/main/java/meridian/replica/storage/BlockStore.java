@@ -132,7 +132,8 @@ public final class BlockStore {
             noteCertificate(block);
             if (block.certificate() != null) appendedHeight = Math.max(appendedHeight, block.height());
         }
-        if (blocks.stream().anyMatch(block -> block.commit().endsEpoch())) sync();
+        // A restart ceremony builds on a stored certificate, so the first does not wait.
+        if (blocks.stream().anyMatch(block -> block.commit().endsEpoch() || block.height() == 1)) sync();
         else scheduleSync();
         publish();
         appendListeners.forEach(Runnable::run);

@@ -1,5 +1,6 @@
 package meridian.testkit.simulation.search;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -66,6 +67,13 @@ class SeedsTest {
     @ValueSource(longs = {50000087, 50000895})
     void upgradesThatOnceCrashedPass(long seed) {
         assertTrue(Plot.UPGRADE.run(seed).get(Measure.ROLLBACKS) > 0);
+    }
+
+    /// No node had stored a block for a ceremony to build on, and a new node only asked for snapshots that had gone.
+    @ParameterizedTest
+    @CsvSource({"PARTICIPANTS, 61002584", "UPGRADE, 61006137", "UPGRADE, 61010925"})
+    void plotsThatOnceStalledPass(Plot plot, long seed) {
+        assertDoesNotThrow(() -> plot.run(seed));
     }
 
     /// Their liars' disks were copied while a block was under way, or before a liar had signed its result.
