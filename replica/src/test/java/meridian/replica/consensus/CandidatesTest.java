@@ -1,5 +1,9 @@
 package meridian.replica.consensus;
 
+import java.util.stream.IntStream;
+import meridian.replica.membership.Consortium;
+import meridian.replica.pool.BatchPool;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -65,6 +69,25 @@ class CandidatesTest {
                         .noneMatch(vote -> opening.support().splitters().contains(vote.seat())));
             }
         }
+    }
+
+    /// An honest opener never offers such a base, so this check stops only one that lies.
+    @Test
+    void votersRefuseABaseThatMovesTimeOnWithNoClocksToShow() {
+        Committee committee = Batches.committee(4);
+        var root = new Executed(0, Hash.ZERO, 0, Batches.headsAfter(1, List.of()), Consortium.anyRoster(), _ -> true);
+        var inheritance = new Inheritance(committee, new BlockTree(new BatchPool(), root, 2000));
+        var path = new Path(root, List.of(), true, List.of(), null);
+
+        assertTrue(inheritance.isAcceptable(path, openingWithABaseAt(0, committee)));
+        assertFalse(inheritance.isAcceptable(path, openingWithABaseAt(86_400_000, committee)));
+    }
+
+    private static Opening openingWithABaseAt(long timeMillis, Committee committee) {
+        BlockHeader anchor = ChainEnd.ofEpoch(committee, Hash.ZERO).child(0, List.of(), List.of());
+        Trail trail = Trail.from(anchor).with(ChainEnd.at(anchor).child(timeMillis, List.of(), List.of()), UNSIGNED);
+        var votes = IntStream.range(0, committee.quorum()).mapToObj(seat -> nullified(seat, anchor, trail));
+        return Candidates.among(votes.toList(), committee.quorum()).getFirst();
     }
 
     private static Nullified nullified(int seat, BlockHeader lock, Trail trail) {

@@ -38,6 +38,17 @@ class PaceTest {
     }
 
     @Test
+    void onlyAfterABurstDoesTheFirstBatchWaitForCompany() {
+        assertEquals(0, pace.resume(0));
+        pace.proposed(1, 20, 1000, MIB, MILLI);
+        assertEquals(4 * MILLI, pace.resume(10 * MILLI));
+        pace.proposed(2, 3, 1000, MIB, 14 * MILLI);
+        assertEquals(0, pace.resume(20 * MILLI));
+        pace.proposed(3, 20, 1000, MIB, 20 * MILLI);
+        assertEquals(0, pace.resume(1000 * MILLI));
+    }
+
+    @Test
     void aWindowIsInheritedOnlyWithinItsBounds() {
         pace.inherit(3 * MIB);
         assertEquals(3 * MIB, pace.windowBytes());

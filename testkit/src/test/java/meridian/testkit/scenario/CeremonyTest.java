@@ -1,5 +1,9 @@
 package meridian.testkit.scenario;
 
+import java.util.function.UnaryOperator;
+import meridian.protocol.operation.Operation;
+import meridian.replica.restart.Report;
+import meridian.replica.restart.Backing;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -46,6 +50,39 @@ class CeremonyTest {
         consortium.awaitCertificate(alice.pay(bob, 60));
 
         restartAfterAPowerLoss();
+
+        assertEquals(60, bob.certifiedBalance());
+    }
+
+    /// Block logs are otherwise synced only every 200 ms.
+    @Test
+    void aLedgerCanBeRestartedJustAfterItsFirstPayment() {
+        Consortium young = Simulation.withSeed(1).found();
+        young.startAll();
+        SimBank bank = young.bank(0);
+        young.awaitCertificate(bank.account(0).pay(bank.account(1), 1));
+        young.runFor(ofMillis(30));
+        young.hosts().forEach(Host::kill);
+        young.nodes().forEach(node -> node.disk().loseAllUnsynced());
+        young.members().subList(0, 2).forEach(SimNode::wipe);
+
+        assertTrue(new Ceremony(young, young.newDice()).hold());
+
+        young.awaitService();
+    }
+
+    /// As with the signing records of release 1.0.0, which hold no proofs. A COMMIT leaves before it is recorded.
+    @Test
+    void whatMembersHadDecidedIsKeptThoughNoReportCanProveIt() {
+        consortium.runFor(ofSeconds(1));
+        consortium.nodes().forEach(node -> node.holdUp("storage", ofSeconds(5)));
+        var transfer = new Operation.Transfer(alice.bank().newId(), alice.id(), bob.id(), 60);
+        var answer = alice.bank().gateway().submit(transfer, null, Await.COMMIT, ofSeconds(1));
+        consortium.await("its COMMIT certificate", answer::isDone);
+        assertTrue(answer.join().isApplied());
+
+        restartAfterAPowerLoss(whole -> new Report(
+                whole.bank(), whole.timeMillis(), whole.certificate(), whole.tail(), Backing.NONE, whole.offers()));
 
         assertEquals(60, bob.certifiedBalance());
     }
@@ -214,10 +251,14 @@ class CeremonyTest {
     }
 
     private Plan restartAfterAPowerLoss() {
+        return restartAfterAPowerLoss(UnaryOperator.identity());
+    }
+
+    private Plan restartAfterAPowerLoss(UnaryOperator<Report> retold) {
         consortium.hosts().forEach(Host::kill);
         consortium.nodes().forEach(node -> node.disk().loseAllUnsynced());
         lost.forEach(SimNode::wipe);
-        var ceremony = new Ceremony(consortium, consortium.newDice());
+        var ceremony = new Ceremony(consortium, consortium.newDice()).reporting(retold);
         assertTrue(ceremony.hold());
         assertServes(consortium);
         return ceremony.plan();

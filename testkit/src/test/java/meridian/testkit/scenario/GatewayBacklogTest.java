@@ -1,5 +1,7 @@
 package meridian.testkit.scenario;
 
+import java.util.TreeMap;
+import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -195,6 +197,23 @@ class GatewayBacklogTest {
         lostResults.end();
         silence.end();
         consortium.within(ofSeconds(3)).awaitCertificate(payment);
+    }
+
+    @Test
+    void aSearchThatFailedIsNotBegunAgainAtOnce() {
+        var askedMillis = new TreeMap<Long, List<Long>>();
+        consortium.network().drop(envelope -> {
+            if (!(envelope.message() instanceof ClientMessage.Query(var id, var _, Question.Chain _)))
+                return envelope.carries(ClientMessage.Executed.class);
+            askedMillis.computeIfAbsent(id, _ -> new ArrayList<>()).add(consortium.now().toMillis());
+            return true;
+        });
+        alice.pay(bob, 5);
+        consortium.runFor(ofSeconds(20));
+
+        List<List<Long>> newestFirst = List.copyOf(askedMillis.reversed().values());
+        long pauseMillis = newestFirst.get(0).getFirst() - newestFirst.get(1).getLast();
+        assertTrue(pauseMillis >= 1000, pauseMillis + " ms");
     }
 
     private static List<Operation.Transfer> transfersWithin(SimBank bank, int count) {

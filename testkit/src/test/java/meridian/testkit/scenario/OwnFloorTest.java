@@ -94,6 +94,15 @@ class OwnFloorTest {
     }
 
     @Test
+    void norBelowThatOfAnEarlyAnswer() {
+        leaveTheStandbyBehind(() -> assertTrue(send(writer, transfer()).basis().isEarly()));
+
+        var lower = writer.balance(alice.id(), 1, true);
+        consortium.await("the read to end", lower::isDone);
+        assertTrue(lower.isCompletedExceptionally());
+    }
+
+    @Test
     void aReadWithNoCallerReturnsNoSuchHeight() {
         long height = send(writer, transfer()).height();
         leaveTheStandbyBehind(() -> {
