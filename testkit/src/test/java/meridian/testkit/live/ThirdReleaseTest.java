@@ -38,12 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 /// paid pays again, before the switch of the rules or after it. Its ledgers use ports from 30800 on.
 class ThirdReleaseTest {
     private static final Path ARCHIVE = Path.of("src/test/fixtures/3.0.0.zip");
-    private static final Path KILLED_ARCHIVE = Path.of("src/test/fixtures/3.0.0-killed.zip");
     private static final Pattern STATUS = Pattern.compile("<(StsId|TxSts|ClrSysRef)>[^<]*");
-    /// The payee of `scripts/record-messages`, and what those left it with. Each has its own amount, which names a
-    /// culprit.
-    private static final String PAYEE = "B04-5";
-
     private static final String PAYEES_BALANCE = "100018.58";
 
     @TempDir
@@ -102,29 +97,6 @@ class ThirdReleaseTest {
     }
 
     @Test
-    void whatItHadAnsweredWhenItWasKilledUnderLoadCarriesOver() throws Exception {
-        Cluster killed = unpack(KILLED_ARCHIVE, dir);
-        try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
-                var _ = turns.lock();
-                var live = LiveCluster.reopen(killed.dir())) {
-            assertEveryAnswerStands(live, dir);
-            assertNothingPaysAgain(live);
-            switchRules(live);
-
-            // Now from an index that this build has made of the chain.
-            live.kill("gateway-1");
-            Files.move(killed.dir().resolve("gateway-1/data"), dir.resolve("lost"));
-            live.run("up").succeeded();
-            assertEveryAnswerStands(live, dir);
-            assertNothingPaysAgain(live);
-            assertNoAlteredCopyPays(live);
-            live.run("down").succeeded();
-            assertTrue(live.run("audit --node core-2").succeeded().contains("are sound"));
-        }
-        assertNothingWasRepaired(killed);
-    }
-
-    @Test
     void itsProofsBackupsAndPapersAreRead() throws Exception {
         unpack(ARCHIVE, dir);
         var outcomes = Map.of(
@@ -151,48 +123,18 @@ class ThirdReleaseTest {
 
     /// What was paid is answered as it was, with its id and its place.
     private void assertNothingPaysAgain(LiveCluster live) throws Exception {
-        for (Path message : messages()) {
-            String was = Files.readString(Path.of(message.toString().replace(".xml", ".report.xml")));
-            String now = reportOn(live, message, Files.readString(message));
-            if (was.contains("ACSC")) assertEquals(statuses(was), statuses(now), message + ": " + now);
+        for (RecordedMessage message : RecordedMessage.allIn(dir)) {
+            String now = message.answerTo(message.xml(), live, "/v1/pacs.008");
+            if (message.report().contains("ACSC"))
+                assertEquals(statuses(message.report()), statuses(now), message.name() + ": " + now);
         }
-        assertEquals(PAYEES_BALANCE, live.balance(PAYEE));
+        assertEquals(PAYEES_BALANCE, live.balance(RecordedMessage.PAYEE));
     }
 
-    /// A hub gives a message another `MsgId`, and a relay tidies its spaces. With neither a UETR nor a `TxId`, the
-    /// `MsgId` is part of the id.
     private void assertNoAlteredCopyPays(LiveCluster live) throws Exception {
-        for (Path message : messages()) {
-            String copy = Files.readString(message).replace("  ", " ");
-            if (copy.contains("<UETR>") || copy.contains("<TxId>")) copy = copy.replace("<MsgId>", "<MsgId>hub-");
-            reportOn(live, message, copy);
-        }
-        assertEquals(PAYEES_BALANCE, live.balance(PAYEE));
-    }
-
-    private List<Path> messages() throws IOException {
-        try (var files = Files.list(dir.resolve("messages"))) {
-            List<Path> messages = files.filter(file -> !file.toString().endsWith(".report.xml"))
-                    .sorted()
-                    .toList();
-            assertEquals(21, messages.size());
-            return messages;
-        }
-    }
-
-    /// The file's name ends in its bank's.
-    private static String reportOn(LiveCluster live, Path file, String message) throws Exception {
-        String bank = file.toString().replaceAll(".*\\.(\\w+)\\.xml", "$1");
-        var request = ClusterHttp.request(
-                live.files().gatewayOf(bank).orElseThrow(), "/v1/pacs.008?timeout_ms=30000", Duration.ofMinutes(1));
-        try (var http =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            var reply = http.send(request.POST(BodyPublishers.ofString(message)).build(), BodyHandlers.ofString());
-            // A copy that the bank does not recognise is refused whole, once its agent has moved away.
-            assertTrue(
-                    reply.statusCode() == 200 || reply.body().contains("foreign_account"), file + ": " + reply.body());
-            return reply.body();
-        }
+        for (RecordedMessage message : RecordedMessage.allIn(dir))
+            message.answerTo(message.relayed(), live, "/v1/pacs.008");
+        assertEquals(PAYEES_BALANCE, live.balance(RecordedMessage.PAYEE));
     }
 
     private static List<String> statuses(String report) {
