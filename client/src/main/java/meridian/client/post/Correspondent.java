@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.TokenBucket;
@@ -28,12 +29,20 @@ final class Correspondent {
     /// Through each relay. One may cost a signature's check and a key exchange.
     private static final int STRANGERS_PER_SECOND = 16;
 
+    /// After this, all of the bank's gateways race for an answer again.
+    private static final long FAVOUR_NANOS = 2_000_000_000;
+
     private final int bank;
     private final Loop loop;
     private final Relays relays;
     private final Map<Long, Line> lines = new LinkedHashMap<>();
     private final SequencedSet<Letter> standing = new LinkedHashSet<>();
     private final Map<Peer.Node, TokenBucket> strangers = new HashMap<>();
+    /// The standing questions that only one line has been given.
+    private final SequencedMap<Letter, Line> askedOfOne = new LinkedHashMap<>();
+
+    private @Nullable Line quickest;
+    private long wonNanos;
     private int standingBytes;
     private int turn;
     private long nextCallNanos;
@@ -48,16 +57,44 @@ final class Correspondent {
         nextCallNanos = loop.nanoTime();
     }
 
-    boolean add(Letter letter) {
+    boolean add(Letter letter, boolean isQuestion) {
         if (standingBytes >= MAX_STANDING_BYTES) return false;
         standing.add(letter);
         standingBytes += letter.weight();
-        for (Line line : lines.values()) line.send(letter);
+        Line only = isQuestion ? favourite() : null;
+        if (only == null) {
+            for (Line line : lines.values()) line.send(letter);
+        } else {
+            askedOfOne.put(letter, only);
+            only.send(letter);
+        }
         return true;
+    }
+
+    void answered(Letter question, Line by) {
+        if (askedOfOne.containsKey(question)) return;
+        quickest = by;
+        wonNanos = loop.nanoTime();
+    }
+
+    private @Nullable Line favourite() {
+        return loop.nanoTime() - wonNanos < FAVOUR_NANOS && lines.containsValue(quickest) ? quickest : null;
+    }
+
+    private void askTheOthers() {
+        while (!askedOfOne.isEmpty()
+                && loop.nanoTime() - askedOfOne.firstEntry().getKey().madeNanos > Post.HEAD_START.toNanos()) {
+            Map.Entry<Letter, Line> asked = askedOfOne.pollFirstEntry();
+            quickest = null;
+            for (Line line : lines.values()) {
+                if (!line.equals(asked.getValue())) line.send(asked.getKey());
+            }
+        }
     }
 
     boolean withdraw(Letter letter) {
         if (!standing.remove(letter)) return false;
+        askedOfOne.remove(letter);
         letter.isWithdrawn = true;
         standingBytes -= letter.weight();
         return true;
@@ -100,6 +137,7 @@ final class Correspondent {
 
     void tick(Roster roster) {
         lines.values().removeIf(line -> line.hasEnded() || !line.card().isInForce(roster));
+        askTheOthers();
         lines.values().forEach(Line::tick);
     }
 

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /// Until it is made, a gateway spends nothing on this. All of it belongs to one loop, which should not be the
 /// gateway's.
 public final class Post {
+    /// For so long a [question][#ask] may stand with only one of a bank's gateways.
+    public static final Duration HEAD_START = Duration.ofMillis(250);
+
     private static final Duration TICK = Duration.ofMillis(50);
     private static final long MAX_STANDING_BYTES = 4L * Correspondent.MAX_STANDING_BYTES;
 
@@ -79,9 +82,24 @@ public final class Post {
     /// Sends a letter to every gateway of a bank that listens, or begins to before it is withdrawn. Null if too much
     /// stands already, for that bank or in all.
     public @Nullable Letter send(int bank, byte[] bytes) {
+        return stand(bank, bytes, false);
+    }
+
+    /// The same for a letter that any one of them can answer. The one that has lately [answered][#answered] first gets a
+    /// head start, so that the others are usually spared the work.
+    public @Nullable Letter ask(int bank, byte[] bytes) {
+        return stand(bank, bytes, true);
+    }
+
+    /// Notes the first answer to a question, before that is withdrawn.
+    public void answered(Letter question, Line by) {
+        correspondent(by.bank()).answered(question, by);
+    }
+
+    private @Nullable Letter stand(int bank, byte[] bytes, boolean isQuestion) {
         var letter = new Letter(bytes, loop.nanoTime());
         Correspondent to = correspondent(bank);
-        if (standingBytes >= MAX_STANDING_BYTES || !to.add(letter)) return null;
+        if (standingBytes >= MAX_STANDING_BYTES || !to.add(letter, isQuestion)) return null;
         standingBytes += letter.weight();
         if (key != null) to.callIfNeeded(key.card());
         return letter;

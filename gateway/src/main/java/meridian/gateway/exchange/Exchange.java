@@ -173,7 +173,7 @@ public final class Exchange {
         try {
             switch (Reader.decode(letter, Note.VARIANTS::read)) {
                 case Note.Offer offer -> desk.offered(line, offer);
-                case Note.Answer(SignedVerdict verdict) -> offers.answered(line.bank(), verdict);
+                case Note.Answer(SignedVerdict verdict) -> offers.answered(line, verdict);
                 case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
                 case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
                 case Note.Notice notice -> notices.arrived(line, notice);

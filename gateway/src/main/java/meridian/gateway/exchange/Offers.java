@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
+import meridian.client.post.Line;
 import meridian.client.post.Post;
 import meridian.gateway.iso.Obstacle;
 import meridian.protocol.port.Loop;
@@ -62,7 +63,7 @@ final class Offers {
         if (earlier != null) return earlier.heard;
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
-        Letter letter = post.isBehind(payee) ? null : post.send(payee, offer);
+        Letter letter = post.isBehind(payee) ? null : post.ask(payee, offer);
         if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
         var made = new Open(
                 ref,
@@ -77,9 +78,11 @@ final class Offers {
         return made.heard;
     }
 
-    void answered(int from, SignedVerdict verdict) {
+    void answered(Line from, SignedVerdict verdict) {
         Open offer = open.get(verdict.word().ref());
-        if (offer != null && offer.payee == from && isSignedBy(from, verdict)) close(offer, new Heard.Said(verdict));
+        if (offer == null || offer.payee != from.bank() || !isSignedBy(offer.payee, verdict)) return;
+        post.answered(offer.letter, from);
+        close(offer, new Heard.Said(verdict));
     }
 
     /// Whether no gateway can be taken to look after it any more.

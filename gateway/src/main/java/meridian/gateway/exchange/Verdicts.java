@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.core.Gateway;
+import meridian.client.post.Post;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Verdict;
@@ -19,6 +20,9 @@ final class Verdicts {
 
     /// A gateway that has just begun to listen gets the open offers within this time.
     private static final long WARMING_NANOS = 2_000_000_000;
+
+    /// Any other gets an offer within this time of the gateway that has handed it out.
+    private static final long COPY_NANOS = 2 * Post.HEAD_START.toNanos();
 
     private static final long RETRY_NANOS = 50_000_000;
 
@@ -38,7 +42,7 @@ final class Verdicts {
     CompletableFuture<List<Pacs002.Entry>> take(List<SystemVerdict> verdicts, Duration timeout) {
         var answer = new CompletableFuture<List<Pacs002.Entry>>();
         long now = loop.nanoTime();
-        take(verdicts, now + Math.min(timeout.toNanos(), warmNanos - now), answer);
+        take(verdicts, now + Math.min(timeout.toNanos(), Math.max(COPY_NANOS, warmNanos - now)), answer);
         return answer;
     }
 
