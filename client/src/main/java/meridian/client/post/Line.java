@@ -18,8 +18,6 @@ public final class Line {
     private static final int MAX_UNSENT_BYTES = 2 * Correspondent.MAX_STANDING_BYTES;
     private static final int MAX_RECEIPTS = 4096;
 
-    /// Each frame wakes a relay and another gateway, so letters gather for this long after one.
-    private static final long GATHERING_NANOS = 4_000_000;
 
     private static final long LEAST_PATIENCE_NANOS = 250_000_000;
     private static final long BEHIND_NANOS = 1_000_000_000;
@@ -30,6 +28,7 @@ public final class Line {
 
     private final Loop loop;
     private final Relays relays;
+    private final Departures departures;
     private final Card card;
     private final OwnKey.Keys keys;
     private final ArrayDeque<Letter> unsent = new ArrayDeque<>();
@@ -42,19 +41,18 @@ public final class Line {
     private long highestHeard;
     private long heardNanos;
     private long patienceNanos = LEAST_PATIENCE_NANOS;
-    private long nextFrameNanos;
-    private boolean isFlushPlanned;
 
     /// Since when a frame has been out with no word from the other end.
     private @Nullable Long unansweredNanos;
 
-    Line(Loop loop, Relays relays, Card card, OwnKey.Keys keys, Peer.Node route) {
+    Line(Loop loop, Relays relays, Departures departures, Card card, OwnKey.Keys keys, Peer.Node route) {
         this.loop = loop;
         this.relays = relays;
+        this.departures = departures;
         this.card = card;
         this.keys = keys;
         this.route = route;
-        openedNanos = heardNanos = nextFrameNanos = loop.nanoTime();
+        openedNanos = heardNanos = loop.nanoTime();
     }
 
     /// Proven by its payment key.
@@ -101,7 +99,7 @@ public final class Line {
         if (unsentBytes > MAX_UNSENT_BYTES) return;
         unsent.add(letter);
         unsentBytes += letter.weight();
-        planFlush();
+        departures.plan(this);
     }
 
     /// The letters in a frame, or none if it is false.
@@ -139,7 +137,7 @@ public final class Line {
         }
         patienceNanos =
                 Math.clamp(wasImpatient ? 2 * patienceNanos : patienceNanos, LEAST_PATIENCE_NANOS, DEAD_NANOS / 2);
-        if (!unsent.isEmpty()) planFlush();
+        if (!unsent.isEmpty()) departures.plan(this);
     }
 
     void tick() {
@@ -159,16 +157,7 @@ public final class Line {
         }
     }
 
-    private void planFlush() {
-        if (isFlushPlanned) return;
-        isFlushPlanned = true;
-        loop.after(Math.max(0, nextFrameNanos - loop.nanoTime()), () -> {
-            isFlushPlanned = false;
-            flush();
-        });
-    }
-
-    private void flush() {
+    void flush() {
         long now = loop.nanoTime();
         while (!unsent.isEmpty() && unacknowledgedBytes < WINDOW_BYTES) {
             var letters = new ArrayList<Letter>();
@@ -183,7 +172,6 @@ public final class Line {
             if (letters.isEmpty()) return;
             unacknowledged.put(sendFrame(letters, bytes), new Sent(letters, bytes, now));
             unacknowledgedBytes += bytes;
-            nextFrameNanos = now + GATHERING_NANOS;
             if (unansweredNanos == null) unansweredNanos = now;
         }
     }

@@ -48,6 +48,7 @@ public final class Post {
     private final SigningDomain domain;
     private final BiConsumer<Line, byte[]> reader;
     private final Relays relays;
+    private final Departures departures;
     private final Mailbox<Peer.Node> mailbox;
     private final Map<Integer, Correspondent> banks = new LinkedHashMap<>();
     private final Map<Peer.Node, TokenBucket> strangers = new HashMap<>();
@@ -68,6 +69,7 @@ public final class Post {
         this.reader = reader;
         domain = gateway.post().domain();
         relays = new Relays(gateway, loop);
+        departures = new Departures(loop);
         mailbox = new Mailbox<>(loop, MAILBOX_BYTES, Duration.ofSeconds(2));
         renewKey();
     }
@@ -157,7 +159,7 @@ public final class Post {
     private boolean meet(Peer.Node relay, Correspondent from, Card card) {
         if (!admitsStranger(relay, from) || !card.isInForce(gateway.roster()) || !card.isSigned(domain)) return false;
         OwnKey.Keys keys = requireNonNull(key).with(card);
-        if (keys != null) from.open(new Line(loop, relays, card, keys, relay));
+        if (keys != null) from.open(new Line(loop, relays, departures, card, keys, relay));
         return keys != null;
     }
 

@@ -1,0 +1,30 @@
+package meridian.client.post;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import meridian.protocol.port.Loop;
+
+/// Has the frames of all of a gateway's lines leave together, so that they share a packet to each relay.
+final class Departures {
+    /// Each packet wakes a relay and other gateways, so letters gather for this long after one.
+    private static final long GATHERING_NANOS = 4_000_000;
+
+    private final Loop loop;
+    private final SequencedSet<Line> due = new LinkedHashSet<>();
+    private long nextNanos;
+
+    Departures(Loop loop) {
+        this.loop = loop;
+        nextNanos = loop.nanoTime();
+    }
+
+    void plan(Line line) {
+        if (due.isEmpty()) loop.after(Math.max(0, nextNanos - loop.nanoTime()), this::leave);
+        due.add(line);
+    }
+
+    private void leave() {
+        nextNanos = loop.nanoTime() + GATHERING_NANOS;
+        while (!due.isEmpty()) due.removeFirst().flush();
+    }
+}
