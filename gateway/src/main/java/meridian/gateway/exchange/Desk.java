@@ -15,6 +15,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -63,6 +64,7 @@ final class Desk implements Credits.Listener {
     private final Tray tray;
     private final Credits credits;
     private final Notary notary;
+    private final OfferReaders readers;
     private final CaseNames names = new CaseNames();
     private final Map<Ticket.Ref, Case> open = new HashMap<>();
     private final Map<UUID, List<Case>> byId = new HashMap<>();
@@ -76,16 +78,16 @@ final class Desk implements Credits.Listener {
     private final Map<Integer, Inquiries> inquiries = new LinkedHashMap<>();
     private final Post post;
     private final long startedMs;
-    private long arrived;
 
     /// @param translator by the present directory and register. It may throw an [UnavailableException]
-    Desk(Gateway gateway, Loop loop, FateStore store, Supplier<Translator> translator, Tray tray, Post post) {
+    Desk(Gateway gateway, Loop loop, Executor helpers, FateStore store, Supplier<Translator> translator, Tray tray, Post post) {
         this.gateway = gateway;
         this.loop = loop;
         this.translator = translator;
         this.tray = tray;
         credits = new Credits(gateway, loop, store, this);
         notary = new Notary(gateway, loop, credits::readMs);
+        readers = new OfferReaders(gateway.genesis(), loop, helpers, this::take);
         this.post = post;
         startedMs = loop.wallMillis();
     }
@@ -98,16 +100,26 @@ final class Desk implements Credits.Listener {
         return names;
     }
 
-    /// One that there is no room for is dropped, which its payer takes for silence.
+    /// Copies come when this gateway is slow, so they must not be parsed again.
     void offered(Line line, Note.Offer offer) {
-        Case made = caseOf(line.bank(), offer);
+        for (Case known : byId.getOrDefault(offer.id(), List.of())) {
+            if (known.isMadeBy(line.bank(), offer)) {
+                take(line, known);
+                return;
+            }
+        }
+        readers.add(line, offer);
+    }
+
+    /// One that there is no room for is dropped, which its payer takes for silence.
+    private void take(Line line, Case made) {
         Case known = open.get(made.ticket.ref());
-        if (known != null && !(known.isOverdue && offer.deadlineMs() > known.ticket.deadlineMs())) {
+        if (known != null && !(known.isOverdue && made.ticket.deadlineMs() > known.ticket.deadlineMs())) {
             known.madeOn(line);
             answer(known);
             return;
         }
-        if (room.isFull(line.bank()) || offer.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
+        if (room.isFull(line.bank()) || made.ticket.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
         if (known != null) {
             made.succeed(known);
             forget(known);
@@ -121,14 +133,6 @@ final class Desk implements Credits.Listener {
         made.arrivedNanos = loop.nanoTime();
         held.add(made);
         review(made);
-    }
-
-    /// Copies come when this gateway is slow, so they must not be parsed again.
-    private Case caseOf(int payer, Note.Offer offer) {
-        for (Case known : byId.getOrDefault(offer.id(), List.of())) {
-            if (known.isMadeBy(payer, offer)) return known;
-        }
-        return Case.of(payer, offer, gateway.genesis(), arrived++);
     }
 
     /// Takes the verdict of the bank's system, unless the offer has one or has ended.

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -68,11 +69,13 @@ public final class Exchange {
 
     /// Makes one that does nothing until [#start].
     ///
+    /// @param helpers read offers beside the loop
     /// @param random gives secret keys
     /// @param translator for offers, by the present directory and register. It may throw an [UnavailableException]
     public Exchange(
             Gateway gateway,
             Loop loop,
+            Executor helpers,
             RandomGenerator random,
             FateStore store,
             Spool spool,
@@ -84,7 +87,7 @@ public final class Exchange {
         offers = new Offers(gateway, loop, post);
         patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        desk = new Desk(gateway, loop, store, translator, tray, post);
+        desk = new Desk(gateway, loop, helpers, store, translator, tray, post);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         verdicts = new Verdicts(gateway, loop, desk);
         courier = new Courier(gateway, loop, post, keys, spool);

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,6 +40,9 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// Banks take the threads in turn, since those of one process may all have numbers that are alike.
     private static final AtomicInteger BEGUN = new AtomicInteger();
+
+    private static final Executor HELPERS = Executors.newFixedThreadPool(
+            Math.ceilDiv(MAX_THREADS, 2), Thread.ofPlatform().name("offers-", 0).daemon().factory());
 
     private final Gateway gateway;
     private final Path folder;
@@ -120,7 +125,7 @@ public final class ExchangeHost implements AutoCloseable {
     private final class Life implements Loop {
         final Loop thread = thread();
         final RocksFates store = new RocksFates(folder);
-        final Exchange exchange = new Exchange(gateway, this, new SecureRandom(), store, spool, keys, translator);
+        final Exchange exchange = new Exchange(gateway, this, HELPERS, new SecureRandom(), store, spool, keys, translator);
         volatile boolean hasEnded;
 
         @Override
