@@ -207,6 +207,7 @@ final class LedgerCalls {
     }
 
     private static <T> List<List<T>> windowsOf(List<T> all) {
+        if (all.size() <= IDS_AT_ONCE) return all.isEmpty() ? List.of() : List.of(List.copyOf(all));
         return all.stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList();
     }
 
