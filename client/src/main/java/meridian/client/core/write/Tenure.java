@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -57,7 +56,6 @@ import org.jspecify.annotations.Nullable;
 /// way, unless it was told to take over.
 public final class Tenure implements BankChain.Listener {
     private static final System.Logger LOG = System.getLogger(Tenure.class.getName());
-    private static final int MOST_LETTERS_AT_DEVICE = 64;
 
     public interface Listener {
         /// Comes before the state changes.
@@ -80,7 +78,7 @@ public final class Tenure implements BankChain.Listener {
     }
 
     private final Environment environment;
-    private final SigningDomain domain;
+    private final LetterSigner letters;
     private final Inbox inbox;
     private final Nodes nodes;
     private final Certificates certificates;
@@ -100,7 +98,6 @@ public final class Tenure implements BankChain.Listener {
     private Outbox outbox;
 
     private boolean knowsOfAnother;
-    private int lettersAtDevice;
 
     public Tenure(
             Environment environment,
@@ -114,7 +111,7 @@ public final class Tenure implements BankChain.Listener {
             ProvenBatches proven,
             Listener listener) {
         this.environment = environment;
-        this.domain = environment.genesis().domain(environment.scheme());
+        this.letters = new LetterSigner(environment);
         this.signer = signer;
         this.inbox = inbox;
         this.nodes = nodes;
@@ -172,19 +169,9 @@ public final class Tenure implements BankChain.Listener {
         return phase instanceof Following || (phase instanceof Preparing && !insists());
     }
 
-    /// Signs something that may be lost, as it is if the key's device fails or is far behind. The order is kept.
+    /// With the payment key: see [LetterSigner].
     public <T> void sign(BiFunction<SigningDomain, Signer, T> signing, Consumer<T> then) {
-        Signer key = signer;
-        Executor queue = key.queue();
-        if (queue == null) {
-            then.accept(signing.apply(domain, key));
-        } else if (lettersAtDevice < MOST_LETTERS_AT_DEVICE) {
-            lettersAtDevice++;
-            Signing.beside(environment.loop(), queue, () -> signing.apply(domain, key), signed -> {
-                lettersAtDevice--;
-                signed.ifPresent(then);
-            });
-        }
+        letters.sign(signer, signing, then);
     }
 
     /// Whether the ledger has shown another gateway's work, which this one has yet to fetch.
