@@ -57,7 +57,7 @@ All but the first used the serial collector, to save memory. One more run was st
 
 ## Findings
 
-1. **An announcement that follows its cover is `RJCT AM05` under the UETR,** or `DS02` if that was cancelled. The manual promises `AG03` under an id of its own. That was 370 of 653 racing pairs in the first record. No money moves wrongly. `BankTransfersApiTest` has it as a known bug.
+1. **An announcement that follows its cover is `RJCT AM05` under the UETR,** or `DS02` if that was cancelled. The manual promises `AG03` under an id of its own. That was 370 of 653 racing pairs in the first record. No money moves wrongly. It is fixed: another use of its identifiers no longer counts against an announcement.
 2. **After a blackout the last of 70 banks waited 14.1 s,** and the first 3.8 s, from when a quorum and all gateways listened. That fits the known issue of machines short of CPU. Every other wait of that run was under 1 s.
 3. A payee's gateway itself signs `TM01` for an offer that reaches it late, and the payer hears `rejected_by_payee`. The manual did not list that code.
 

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// Decides whether a bank pays a transaction, rejects it, repeats an answer or waits. It asks nobody and changes
 /// nothing. `docs/resends.md` has the rules, and `model/identity.py` checks them.
 public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
+    private static final int ANOTHERS = 3;
+
     /// Which transactions with an obstacle are rejected. The rest are answered `invalid`, and keep their ids.
     public enum Rejecting {
         /// Also those that another directory or header would let through.
@@ -64,6 +66,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 .map(each -> kindred.contains(each.id()) ? besideAnother(own, each) : each)
                 .min(Comparator.comparingInt(Decider::rank))
                 .orElseThrow();
+        // The cover shares an announcement's identifiers, so its use of them is no reuse.
+        if (announcementId(sent) != null && rank(best) == ANOTHERS && !best.id().equals(announcementId(sent)))
+            return decide(sent, own);
         return new Decision.Repeat(found.stream()
                 .filter(each -> each.outcome().isApplied() && !best.answer().isApplied())
                 .findFirst()
@@ -202,7 +207,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     private static int rank(Settlement settlement) {
         if (settlement.answer().isApplied()) return 0;
         if (!settlement.salt().isEmpty()) return 1;
-        return Verdict.of(settlement.answer()).isRejection() ? 3 : 2;
+        return Verdict.of(settlement.answer()).isRejection() ? ANOTHERS : 2;
     }
 
     private UUID ownId(Identity identity) {

@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.json.Json;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 
@@ -89,7 +87,6 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    @KnownBug("RJCT AM05")
     void anAnnouncementThatFollowsItsCoverIsRejectedAsAnyOther() throws Exception {
         UUID id = randomUUID();
         String announcement =
@@ -99,6 +96,7 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
         String status = send("B03", announcement);
 
         assertEquals("992.00", balance("B03-14"));
-        ExpectedFailure.promise(() -> assertEquals("RJCT AG03", status));
+        assertEquals("RJCT AG03", status);
+        assertEquals("RJCT AG03", send("B03", announcement));
     }
 }
