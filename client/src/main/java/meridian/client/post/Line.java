@@ -18,7 +18,6 @@ public final class Line {
     private static final int MAX_UNSENT_BYTES = 2 * Correspondent.MAX_STANDING_BYTES;
     private static final int MAX_RECEIPTS = 4096;
 
-
     private static final long LEAST_PATIENCE_NANOS = 250_000_000;
     private static final long BEHIND_NANOS = 1_000_000_000;
     private static final long DEAD_NANOS = 3_000_000_000L;

@@ -87,7 +87,8 @@ public final class Post {
         return stand(bank, bytes, false);
     }
 
-    /// The same for a letter that any one of them can answer. The one that has lately [answered][#answered] first gets a
+    /// The same for a letter that any one of them can answer. The one that has lately [answered][#answered] first gets
+    /// a
     /// head start, so that the others are usually spared the work.
     public @Nullable Letter ask(int bank, byte[] bytes) {
         return stand(bank, bytes, true);

@@ -80,7 +80,14 @@ final class Desk implements Credits.Listener {
     private final long startedMs;
 
     /// @param translator by the present directory and register. It may throw an [UnavailableException]
-    Desk(Gateway gateway, Loop loop, Executor helpers, FateStore store, Supplier<Translator> translator, Tray tray, Post post) {
+    Desk(
+            Gateway gateway,
+            Loop loop,
+            Executor helpers,
+            FateStore store,
+            Supplier<Translator> translator,
+            Tray tray,
+            Post post) {
         this.gateway = gateway;
         this.loop = loop;
         this.translator = translator;

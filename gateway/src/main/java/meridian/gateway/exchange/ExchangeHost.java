@@ -42,7 +42,8 @@ public final class ExchangeHost implements AutoCloseable {
     private static final AtomicInteger BEGUN = new AtomicInteger();
 
     private static final Executor HELPERS = Executors.newFixedThreadPool(
-            Math.ceilDiv(MAX_THREADS, 2), Thread.ofPlatform().name("offers-", 0).daemon().factory());
+            Math.ceilDiv(MAX_THREADS, 2),
+            Thread.ofPlatform().name("offers-", 0).daemon().factory());
 
     private final Gateway gateway;
     private final Path folder;
@@ -125,7 +126,8 @@ public final class ExchangeHost implements AutoCloseable {
     private final class Life implements Loop {
         final Loop thread = thread();
         final RocksFates store = new RocksFates(folder);
-        final Exchange exchange = new Exchange(gateway, this, HELPERS, new SecureRandom(), store, spool, keys, translator);
+        final Exchange exchange =
+                new Exchange(gateway, this, HELPERS, new SecureRandom(), store, spool, keys, translator);
         volatile boolean hasEnded;
 
         @Override

@@ -1,10 +1,7 @@
 package meridian.replica.consensus;
 
-import java.util.stream.IntStream;
-import meridian.replica.membership.Consortium;
-import meridian.replica.pool.BatchPool;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -12,6 +9,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.CompactHeader;
@@ -25,6 +23,8 @@ import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Nullify;
 import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
+import meridian.replica.membership.Consortium;
+import meridian.replica.pool.BatchPool;
 import meridian.replica.pool.Batches;
 import org.junit.jupiter.api.Test;
 

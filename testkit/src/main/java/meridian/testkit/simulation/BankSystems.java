@@ -338,7 +338,15 @@ public final class BankSystems {
         var keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
         life = new Life(
                 core,
-                new Exchange(core, loop, loop::post, dice.fork(), new Fates(), gateway.spool(), keys, () -> translator(core, loop)),
+                new Exchange(
+                        core,
+                        loop,
+                        loop::post,
+                        dice.fork(),
+                        new Fates(),
+                        gateway.spool(),
+                        keys,
+                        () -> translator(core, loop)),
                 loop,
                 keys);
         lives.put(gateway.name(), life);

@@ -58,7 +58,8 @@ class OldIdsTest {
     void nothingPaysAgain(String release, String payeesBalance) throws Exception {
         Cluster cluster = unpack(Path.of("src/test/fixtures", release + "-killed.zip"), dir);
         for (String proof : List.of("receipt.json", "balance.json"))
-            Launcher.run("verify", dir.resolve(proof), "--genesis", cluster.genesisFile()).succeeded();
+            Launcher.run("verify", dir.resolve(proof), "--genesis", cluster.genesisFile())
+                    .succeeded();
         try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
                 var _ = turns.lock();
                 var live = LiveCluster.reopen(cluster.dir())) {
@@ -114,7 +115,8 @@ class OldIdsTest {
             String other = LiveCluster.transfer(id, message.bank() + "-5", PAYEE, "50.00");
             assertTrue(
                     List.of("conflict", "cancelled")
-                            .contains(live.post(message.bank(), "/v1/transfers", other).text("status")),
+                            .contains(live.post(message.bank(), "/v1/transfers", other)
+                                    .text("status")),
                     message.name());
             if (was.status().equals("ACSC")) assertEquals(was.position(), provenPlace(live, message.bank(), id));
         }
@@ -126,9 +128,11 @@ class OldIdsTest {
         List<RecordedMessage> all = RecordedMessage.allIn(dir);
         for (RecordedMessage message : all) {
             String now = message.answerTo(message.xml(), live, route);
-            var paid = all.stream().filter(each -> each.isPaid() && each.relayed().equals(message.relayed()));
+            var paid =
+                    all.stream().filter(each -> each.isPaid() && each.relayed().equals(message.relayed()));
             assertTrue(
-                    !message.isPaid() || paid.anyMatch(each -> placesIn(each.report()).equals(placesIn(now))),
+                    !message.isPaid()
+                            || paid.anyMatch(each -> placesIn(each.report()).equals(placesIn(now))),
                     message.name() + ": " + now);
             for (String copy : copiesOf(message, hasSwitched)) message.answerTo(copy, live, route);
         }
@@ -161,7 +165,11 @@ class OldIdsTest {
     private void offerAgain(LiveCluster live, Messages payer, Messages payee) throws Exception {
         Thread system = Thread.startVirtualThread(() -> acceptEverything(payee));
         try {
-            assertEquals("ACSC", payer.send(payment(UUID.randomUUID(), "B01-7", "B04-7"), PATIENCE).first().status());
+            assertEquals(
+                    "ACSC",
+                    payer.send(payment(UUID.randomUUID(), "B01-7", "B04-7"), PATIENCE)
+                            .first()
+                            .status());
             resendMessages(live, "/v1/messages", true);
             for (RecordedMessage message : RecordedMessage.allIn(dir)) {
                 if (!message.bank().equals("B01") || message.xml().contains("MOVEDEFF")) continue;
@@ -169,7 +177,8 @@ class OldIdsTest {
                 for (String copy : copiesOf(message, true)) payer.sendOnce(copy.getBytes(UTF_8), PATIENCE);
             }
             for (UUID id : lastTransfers())
-                assertNamesAPayment(payer.sendOnce(payment(id, "B01-1", PAYEE), PATIENCE).text());
+                assertNamesAPayment(
+                        payer.sendOnce(payment(id, "B01-1", PAYEE), PATIENCE).text());
         } finally {
             system.interrupt();
             system.join();

@@ -1,9 +1,5 @@
 package meridian.testkit.scenario;
 
-import java.util.function.UnaryOperator;
-import meridian.protocol.operation.Operation;
-import meridian.replica.restart.Report;
-import meridian.replica.restart.Backing;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -16,17 +12,21 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import meridian.client.Await;
 import meridian.client.GatewayState;
 import meridian.client.Status;
 import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Address;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Backing;
 import meridian.replica.restart.Plan;
+import meridian.replica.restart.Report;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;

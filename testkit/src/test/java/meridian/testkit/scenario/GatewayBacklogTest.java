@@ -1,7 +1,5 @@
 package meridian.testkit.scenario;
 
-import java.util.TreeMap;
-import java.time.Duration;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import meridian.client.Answer;
@@ -205,7 +204,9 @@ class GatewayBacklogTest {
         consortium.network().drop(envelope -> {
             if (!(envelope.message() instanceof ClientMessage.Query(var id, var _, Question.Chain _)))
                 return envelope.carries(ClientMessage.Executed.class);
-            askedMillis.computeIfAbsent(id, _ -> new ArrayList<>()).add(consortium.now().toMillis());
+            askedMillis
+                    .computeIfAbsent(id, _ -> new ArrayList<>())
+                    .add(consortium.now().toMillis());
             return true;
         });
         alice.pay(bob, 5);

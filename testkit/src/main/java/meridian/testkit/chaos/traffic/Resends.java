@@ -47,8 +47,10 @@ final class Resends {
                 .filter(call -> call.gateway.equals(waiter.gateway) && call.sentNanos >= waiter.sentNanos)
                 .sorted(Comparator.comparingLong(Call::sentNanos))
                 .toList();
-        long endNanos =
-                since.stream().filter(Call::foundItDead).mapToLong(Call::endedNanos).reduce(heardNanos, Math::min);
+        long endNanos = since.stream()
+                .filter(Call::foundItDead)
+                .mapToLong(Call::endedNanos)
+                .reduce(heardNanos, Math::min);
         if (endNanos - waiter.sentNanos < WAIT_NANOS) return false;
         long resentNanos = waiter.sentNanos;
         for (Call call : since) {

@@ -71,12 +71,9 @@ final class SdkDoor implements Door {
 
     @Override
     public void read(long account, long minHeight, BalanceListener listener) {
-        var _ = gateway.balance(AccountId.ofKey(account), minHeight, TIMEOUT)
-                .whenComplete((proof, failure) -> {
-                    if (failure != null) listener.failed();
-                    else
-                        listener.answered(
-                                proof.state().map(AccountState::balance).orElse(-1L), proof.height());
-                });
+        var _ = gateway.balance(AccountId.ofKey(account), minHeight, TIMEOUT).whenComplete((proof, failure) -> {
+            if (failure != null) listener.failed();
+            else listener.answered(proof.state().map(AccountState::balance).orElse(-1L), proof.height());
+        });
     }
 }
