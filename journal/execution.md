@@ -70,7 +70,7 @@ did not find out why.
 
 The directory from numbers to leaves was two levels of sorted arrays. A search was logarithmic, but an addition could
 move the whole upper level. It is now a B+ tree. Nothing hashes an account's number, so nothing collides, and the
-shortcut for dense numbers can only decline to answer. [The manual](../docs/ledger.md#speed-and-size) has the timings.
+shortcut for dense numbers can only decline to answer. [Another entry](early-drill-figures.md#execution) has the timings.
 
 ## 150 million accounts
 

@@ -108,7 +108,7 @@ eight cores to other tenants, had a p99 of 286 to 846 ms, and decided nothing.
 We had rejected the idle class once, after trying it with no tick on a machine that lost 12% of its time. Its price is the
 same as then: cores that stay idle while audits lag. On that processor they would lag anyway. Watchers got 0.32 to 0.36 of
 a core and audited at half to two thirds of the pace, so forty need well over 20 cores, and the rest take 14. On the Zen 5
-they need 0.35 each, and fit. The [manual](../docs/accountability.md#all-nodes-on-one-machine) has the runs.
+they need 0.35 each, and fit. [Another entry](early-drill-figures.md#all-nodes-on-one-machine) has the runs.
 
 In the first run on each machine, members and standbys peaked near 2 GB each, which is what passes 48 GB. Three runs at
 `f49c4eb` on the Zen 3 had `-XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=3`, so that G1 grows in small
