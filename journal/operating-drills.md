@@ -92,7 +92,7 @@ were compiling.
 
 ## The slowest command
 
-`submit` of a million rows from one bank is the slowest ([figures](../docs/commands.md#how-long-commands-take)). Requests
+`submit` of a million rows from one bank is the slowest ([figures](operating-figures.md#how-long-commands-take)). Requests
 grew from 5,000 rows to 16,384, the next is encoded while one is in flight, and answers are parsed without a tree. On a busy
 machine that took it from 12.9 s to between 10.4 and 13.7 s, which is within the noise; the command's own CPU time went from
 14.9 to 13.3 s, and `account open` from 13.6 to 11.2 s. We had guessed that the client was the cost. A profile of the
