@@ -68,7 +68,7 @@ Four runs of `sites reference --via messages --bench='--batch 1'` then looked fo
 
 | Change | What it gains by itself |
 |---|---|
-| XML is written without a library | Cutting a message out took 0.41 of the time for reading it, and now 0.14 |
+| XML written without a library: [a patch](message-speed-xml.patch), in the second run but not kept | Cutting a message out fell from 0.41 of the time for reading it to 0.14. That is a few percent of a gateway, and not worth our own escaping |
 | The payee's gateway that answered first gets offers 250 ms before the others, for 2 s | By count, one reading, handing out, verdict and pair of frames in place of two, and no reservation through the writer. Not timed. It gains nothing once verdicts take over 250 ms. The other gateway then tells of a credit by id and `ref` alone |
 | All lines' frames leave together, every 4 ms | By count, at most 250 departures a second for a gateway in place of 250 for each of its 58 lines. Not timed. A quiet line of a busy gateway waits up to 4 ms more |
 | Four or more offers of one turn are read beside the loop | Half of the reading left the loops, which is 18% of their work |
