@@ -64,7 +64,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         Settlement best = found.stream()
                 .map(each -> answerFrom(each, sent, Likeness.judge(sent, each, keys)))
                 .map(each -> kindred.contains(each.id()) ? besideAnother(own, each) : each)
-                .min(Comparator.comparingInt(Decider::rank))
+                .min(Comparator.comparingInt(each -> rank(each, identity)))
                 .orElseThrow();
         // The cover shares an announcement's identifiers, so its use of them is no reuse.
         if (announcementId(sent) != null && rank(best) == ANOTHERS && !best.id().equals(announcementId(sent)))
@@ -203,9 +203,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return payers.hasSwitched() ? null : Obstacle.BEFORE_CUT_OVER;
     }
 
-    /// A payment comes first, then its own rejection, then a doubt, and last what is another's.
-    private static int rank(Settlement settlement) {
-        if (settlement.answer().isApplied()) return 0;
+    /// A payment comes first, then its own rejection, then a doubt, and last what is another's. If an earlier release
+    /// paid it under two ids, it hears of the one that it had then.
+    private static int rank(Settlement settlement, Identity identity) {
+        if (settlement.answer().isApplied()) return settlement.id().equals(identity.formerId()) ? -1 : 0;
         if (!settlement.salt().isEmpty()) return 1;
         return Verdict.of(settlement.answer()).isRejection() ? ANOTHERS : 2;
     }

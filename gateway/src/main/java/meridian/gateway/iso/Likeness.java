@@ -107,7 +107,12 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
         }
         // One that was made much later may be next month's order.
         boolean isOfItsTime = Age.of(sent.identity(), null).earliestMs() <= stored.timeMs() + DAY_MS;
-        return stored.isOfFirstRelease() && isOfItsTime ? replayed(Settlement.CONTENT_NOT_COMPARED, "") : undecided();
+        // Twins with equal accounts and amounts differ only in their ids.
+        boolean mayBeItsTwins =
+                sent.twins().byTidyId() && !stored.id().equals(sent.identity().formerId());
+        return stored.isOfFirstRelease() && isOfItsTime && !mayBeItsTwins
+                ? replayed(Settlement.CONTENT_NOT_COMPARED, "")
+                : undecided();
     }
 
     /// Whether the stored operation applied, between accounts that may have been this transaction's at the time.

@@ -10,6 +10,7 @@ import static meridian.testkit.live.CompatibilityTest.assertNothingWasRepaired;
 import static meridian.testkit.live.CompatibilityTest.unpack;
 import static meridian.testkit.live.RecordedMessage.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
@@ -122,24 +123,34 @@ class OldIdsTest {
         }
     }
 
-    /// What was paid is answered as it was, with its id and its place. Releases before 3.0.0 paid two spacings of one
-    /// transaction twice, and either payment answers for both.
     private void resendMessages(LiveCluster live, String route, boolean hasSwitched) throws Exception {
-        List<RecordedMessage> all = RecordedMessage.allIn(dir);
-        for (RecordedMessage message : all) {
+        for (RecordedMessage message : RecordedMessage.allIn(dir)) {
             String now = message.answerTo(message.xml(), live, route);
-            var paid =
-                    all.stream().filter(each -> each.isPaid() && each.relayed().equals(message.relayed()));
-            assertTrue(
-                    !message.isPaid()
-                            || paid.anyMatch(each -> placesIn(each.report()).equals(placesIn(now))),
-                    message.name() + ": " + now);
+            boolean lacksAnAccount = message.name().contains("before-a-move") || route.equals("/v1/messages");
+            if (message.isPaid())
+                assertStillPaid(
+                        message, now, lacksAnAccount && live.files().genesis().rulesVersion() == 1);
+            if (message.name().contains("twins-with-txid")) assertAnAddedTwinIsNotCalledPaid(message, live, route);
             for (String copy : copiesOf(message, hasSwitched)) message.answerTo(copy, live, route);
         }
         for (UUID id : lastTransfers()) {
             String copy = new String(payment(id, "B01-1", PAYEE), UTF_8);
             assertNamesAPayment(live.postForText("B01", route + "?timeout_ms=30000", copy));
         }
+    }
+
+    /// It is answered as it was, with its id and its place. Release 1.0.0 stored only the accounts and the amount, so
+    /// where the gateway cannot work out both accounts, it stays pending and names a payment.
+    private static void assertStillPaid(RecordedMessage message, String now, boolean cannotBeCompared) {
+        if (cannotBeCompared && statusesIn(now).stream().noneMatch(Sent.Status::isFinal)) assertNamesAPayment(now);
+        else assertEquals(placesIn(message.report()), placesIn(now), message.name() + ": " + now);
+    }
+
+    private static void assertAnAddedTwinIsNotCalledPaid(RecordedMessage two, LiveCluster live, String route)
+            throws Exception {
+        String three = two.xml().replace("<NbOfTxs>2", "<NbOfTxs>3").replaceFirst("<CdtTrfTxInf>.*\n", "$0$0");
+        String report = two.answerTo(three, live, route);
+        assertNotEquals("ACSC", statusesIn(report).get(2).status(), report);
     }
 
     private static void assertNamesAPayment(String report) {
