@@ -46,3 +46,24 @@ second, checking them would cost more than all the rest.
 
 A seed takes about 175,000 steps and a little under a second of one core. The profile is flat: the evidence lane takes
 about 30%, sending and checking 18%, and ordering 10 to 15%, measured on a busy machine.
+
+## Faults that other ledgers have shipped
+
+| Kind of fault | Held by |
+|---|---|
+| A retry signs for a view that was given up; a resent vote is not counted; recovery trusts the last record; a losing vote overrides the final block; the amnesia check runs only on an empty disk; state gets ahead of the journal; unsynced writes are lost everywhere | `SigningAndRestartTest`, one test each |
+| Repeated or foreign signers count; a repeated message crashes; a forgery displaces the real thing; a proof's position is not checked | `HostileInputTest`, one test each |
+| A declared size disagrees with the contents | `BinaryFuzzTest` |
+| Groups reject each other for ever; timeouts or resends grow without bound; a leader keeps members in the dark; one member down slows everyone; a full queue drops a block for good | `LivenessTest`, one test each |
+| Catching up and ordering deliver one block twice; one peer's claim is believed | `RelayTest` |
+| Part of a snapshot is not verified | `StateTransferTest`, `BinaryFuzzTest` |
+| Threads race between ordering and a state transfer | `RealThreadsTest` |
+| Void blocks look like a fork; old messages act in a new epoch | `EpochsTest` (40 epochs; 1,000 with `-Depochs=1000`), `SwapTest` |
+| Only voters learn of new epochs | `SwapTest`, `RelayTest`, `GatewayLivesTest` |
+| Results depend on what was pruned | `SeedsTest`, where nodes differ in retention, sizes and restarts |
+| A retry looks like an error or a new success; a timeout reads as a failure | `GatewayWritesTest` |
+| A feed dies with its node | `GatewayReadsTest` |
+| A posting falls in no business day | `BusinessDayTest` |
+| Renewing keys breaks the network | `GovernanceTest` |
+| Forged or rival batches use up the checks | `HostileBankTest` |
+| A restored key signs beside its original | `FenceTest` |
