@@ -23,6 +23,7 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [dark-site](dark-site.md): A dark site costs one view change. **Partly superseded** by [no-leaders-word](no-leaders-word.md).
 - [no-leaders-word](no-leaders-word.md): No deadline or skip rests on one member's word.
 - [bare-quorum](bare-quorum.md): The wait while a site is dark.
+- [noisy-members](noisy-members.md): A grace for a distant leader, and no turn for a member that stumbles.
 - [two-trips](two-trips.md): A study of certifying a batch on arrival, with no leader.
 - [ordering-protocol](ordering-protocol.md): The voting protocol and its view change.
 - [model](model.md): What checking the voting rules in a model found.
@@ -96,14 +97,17 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [one-identity](one-identity.md): One identity for a pacs.008 transaction.
 - [ask-then-pay](ask-then-pay.md): Messages between banks, and one credit with no second operation.
 - [returns](returns.md): Returns that never exceed their payment, by claims on the ledger.
+- [finding-originals](finding-originals.md): Finding a payment by its `TxId`, and one salt secret for a bank.
 - [entry-times-and-interfaces](entry-times-and-interfaces.md): A proven time on every entry, and messages from every interface.
 - [hosting-banks](hosting-banks.md): Hundreds of banks in one gateway process.
 - [small-bank-cost](small-bank-cost.md): What a small bank's batch costs its gateway process.
+- [late-gateways](late-gateways.md): Making a late gateway do less, which gained nothing.
 - [feeds-by-bank](feeds-by-bank.md): Feeds for a thousand banks.
 - [routing-by-qualifiers](routing-by-qualifiers.md): Which customer a message means.
 - [answers-by-the-call](answers-by-the-call.md): `replayed` and `refused` speak of the call.
 - [gateways-come-and-go](gateways-come-and-go.md): A gateway hands over, and does not take back.
 - [refusing-at-the-head](refusing-at-the-head.md): Refusing an overload before reading it.
+- [beside-a-flood](beside-a-flood.md): Holding a flooding bank back, and unread pages of the feed.
 
 ## Speed and operation
 
@@ -139,6 +143,7 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [two-cores](two-cores.md): The demo on two cores.
 - [cheap-start](cheap-start.md): A cheaper start, in place of one that takes turns.
 - [warm-soon](warm-soon.md): Flags for the blackout and the minute after it.
+- [restart-account](restart-account.md): What a crowded restart still costs.
 - [who-gets-the-cores](who-gets-the-cores.md): Why refusals were slow, and why no door protects a quiet bank.
 - [cost-of-the-gate](cost-of-the-gate.md): The main job after the gate, the new identity and the door.
 - [planned-stops](planned-stops.md): A planned stop passes the turn on.
@@ -156,5 +161,8 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [release-1-figures](release-1-figures.md): All that was measured on release 1.0.0. **Superseded** by [national-on-machines](national-on-machines.md).
 - [proving-the-upgrade](proving-the-upgrade.md): How a rolling upgrade is kept true.
 - [limits-and-bugs](limits-and-bugs.md): Parting the limits from the bugs, and what that uncovered.
+- [checks-of-4.0.0](checks-of-4.0.0.md): The independent check of this release.
+- [searches-of-4.0.0](searches-of-4.0.0.md): Its seeds and mutants.
+- [figures-of-4.0.0](figures-of-4.0.0.md): This release in turn with 3.0.0, the baseline and the Fabric-X orderer.
 - [checks-of-3.0.0](checks-of-3.0.0.md): The last searches for failing seeds, and the removals that went unnoticed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job. **Superseded** by [national-on-machines](national-on-machines.md).
