@@ -67,8 +67,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 .min(Comparator.comparingInt(each -> rank(each, identity)))
                 .orElseThrow();
         // The cover shares an announcement's identifiers, so its use of them is no reuse.
-        if (announcementId(sent) != null && rank(best) == ANOTHERS && !best.id().equals(announcementId(sent)))
-            return decide(sent, own);
+        if (announcementId(sent) != null
+                && rank(best, identity) == ANOTHERS
+                && !best.id().equals(announcementId(sent))) return decide(sent, own);
         return new Decision.Repeat(found.stream()
                 .filter(each -> each.outcome().isApplied() && !best.answer().isApplied())
                 .findFirst()
