@@ -1,6 +1,6 @@
 # ISO 20022 and statements
 
-The figures are in [docs/iso20022.md](earlier-gateway-and-fault-figures.md#a-banks-day). Only the chosen designs were built and measured;
+The figures are in [an entry of their own](earlier-gateway-and-fault-figures.md#a-banks-day). Only the chosen designs were built and measured;
 the others were ruled out by argument. Two steps of the next two sections proved wrong: see
 [message-seals.md](message-seals.md).
 
