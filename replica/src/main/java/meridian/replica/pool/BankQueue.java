@@ -161,6 +161,8 @@ final class BankQueue {
 
     void removeIf(Predicate<Pooled> unwanted) {
         inArrivalOrder.values().stream().filter(unwanted).toList().forEach(this::remove);
+        // A rival takes a place that has come free, since its resends would only be called known.
+        inArrivalOrder.values().forEach(left -> byPosition.putIfAbsent(Position.of(left.batch()), left));
     }
 
     private boolean isSpent(Batch batch) {

@@ -8,7 +8,7 @@ import java.util.List;
 import meridian.protocol.chain.ChainHead;
 import org.junit.jupiter.api.Test;
 
-/// The switch of the rules closes a bank's chain while batches of it are waiting.
+/// The switch of the rules closes a bank's chain, or a key is revoked, while batches of it are waiting.
 class BatchPoolTest {
     private static final ChainHead CLOSED = OPENED.closed();
 
@@ -22,6 +22,19 @@ class BatchPoolTest {
 
         assertNull(pool.next(0, CLOSED));
         assertEquals(List.of(CLOSED.sequence()), pool.reach(1));
+    }
+
+    @Test
+    void aRivalTakesThePlaceOfABatchWhoseKeyIsRevoked() {
+        var revoked = Batches.chain(0, 1, 1).getFirst();
+        var rival = Batches.chain(0, 1, 2).getFirst();
+        pool.ordered(new Heads(List.of(OPENED)));
+        Batches.pool(pool, List.of(revoked, rival), 0);
+
+        pool.retain(rival::equals);
+
+        var next = pool.next(0, OPENED);
+        assertEquals(rival, next == null ? null : next.batch());
     }
 
     @Test
