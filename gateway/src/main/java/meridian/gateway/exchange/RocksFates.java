@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
+import meridian.client.UnavailableException;
 import meridian.client.store.RocksLogs;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
@@ -55,6 +56,8 @@ final class RocksFates implements FateStore, AutoCloseable {
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
     private final Path folder;
     private @Nullable RocksDB db;
+    /// Once it is set, every use fails. Its reader is far into the feed, and would take the emptied index for whole.
+    private @Nullable RocksDBException damage;
 
     private interface Access<T> {
         T on(RocksDB db) throws RocksDBException;
@@ -152,13 +155,16 @@ final class RocksFates implements FateStore, AutoCloseable {
     }
 
     private <T> T access(Access<T> access) {
-        try {
-            if (db == null) db = RocksDB.open(options, RocksLogs.checked(folder));
-            return access.on(db);
-        } catch (RocksDBException e) {
-            clear();
-            throw new UncheckedIOException(new IOException("the index of credits failed, and is begun anew", e));
+        if (damage == null) {
+            try {
+                if (db == null) db = RocksDB.open(options, RocksLogs.checked(folder));
+                return access.on(db);
+            } catch (RocksDBException e) {
+                damage = e;
+                clear();
+            }
         }
+        throw new UnavailableException("the index of credits failed, and is begun anew: " + damage.getMessage());
     }
 
     private static byte[] keyOf(UUID id) {
