@@ -99,4 +99,17 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
         assertEquals("RJCT AG03", status);
         assertEquals("RJCT AG03", send("B03", announcement));
     }
+
+    @Test
+    void aPaymentThatComesAgainAsAnAnnouncementIsSaidToHaveApplied() throws Exception {
+        for (String route : List.of("/v1/messages", "/v1/pacs.008")) {
+            String direct = pacs008("M", transaction(randomUUID(), "B03-15", "B02-15", "8"));
+            assertEquals("ACSC", sendUnasked("B03", direct));
+
+            String report = post("B03", route, direct.replace("CLRG", "COVE")).text();
+
+            assertEquals(List.of("RJCT AG03"), statusesWithReasons(report));
+            assertTrue(report.contains("this id has already applied"), report);
+        }
+    }
 }
