@@ -59,6 +59,13 @@ final class CaseNames {
         return verdict.ref().startsWith(Ticket.Ref.PREFIX) ? verdict.ref() : "";
     }
 
+    /// The system may have had it from another gateway, but a `TxId` alone could as well be a stranger's.
+    static boolean mayMeanOneNotHandedOut(SystemVerdict verdict) {
+        return !refIn(verdict).isEmpty()
+                || !verdict.references().uetr().isEmpty()
+                || !verdict.messageId().isEmpty();
+    }
+
     private static int rank(Case each) {
         return (each.isKnownToSystem() ? 0 : 2) + (each.fate == null && !each.isOverdue ? 0 : 1);
     }
@@ -71,8 +78,7 @@ final class CaseNames {
         boolean hasUetr = !given.uetr().isEmpty();
         if (hasUetr && !given.uetr().equalsIgnoreCase(own.uetr())) return false;
         if (hasUetr && each.wasHandedOut) return true;
-        // The system may have had it from another gateway, but a TxId alone could as well be a stranger's.
-        if (!each.wasHandedOut && !hasUetr && verdict.messageId().isEmpty()) return false;
+        if (!each.wasHandedOut && !mayMeanOneNotHandedOut(verdict)) return false;
         return agrees(verdict.messageId(), each.messageId)
                 && agrees(given.transaction(), own.transaction())
                 && agrees(given.instruction(), own.instruction())

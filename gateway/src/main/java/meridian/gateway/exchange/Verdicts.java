@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import meridian.client.core.Gateway;
 import meridian.client.post.Post;
 import meridian.gateway.iso.Pacs002;
@@ -42,17 +43,26 @@ final class Verdicts {
     CompletableFuture<List<Pacs002.Entry>> take(List<SystemVerdict> verdicts, Duration timeout) {
         var answer = new CompletableFuture<List<Pacs002.Entry>>();
         long now = loop.nanoTime();
-        take(verdicts, now + Math.min(timeout.toNanos(), Math.max(COPY_NANOS, warmNanos - now)), answer);
+        long endNanos = now + Math.min(timeout.toNanos(), Math.max(COPY_NANOS, warmNanos - now));
+        Pacs002.Entry[] statuses = verdicts.stream().map(this::take).toArray(Pacs002.Entry[]::new);
+        awaitOffers(verdicts, statuses, endNanos, () -> answer.complete(List.of(statuses)));
         return answer;
     }
 
-    private void take(List<SystemVerdict> verdicts, long endNanos, CompletableFuture<List<Pacs002.Entry>> answer) {
-        List<Pacs002.Entry> statuses = verdicts.stream().map(this::take).toList();
-        boolean lacksOne =
-                statuses.stream().anyMatch(each -> each.verdict().detail().equals(UNKNOWN));
-        if (lacksOne && endNanos - loop.nanoTime() > RETRY_NANOS)
-            loop.after(RETRY_NANOS, () -> take(verdicts, endNanos, answer));
-        else answer.complete(statuses);
+    /// Only a verdict that has found no offer is tried again, since a later offer may have the same identifiers.
+    private void awaitOffers(List<SystemVerdict> verdicts, Pacs002.Entry[] statuses, long endNanos, Runnable then) {
+        int[] waiting = IntStream.range(0, statuses.length)
+                .filter(i -> statuses[i].verdict().detail().equals(UNKNOWN))
+                .filter(i -> CaseNames.mayMeanOneNotHandedOut(verdicts.get(i)))
+                .toArray();
+        if (waiting.length == 0 || endNanos - loop.nanoTime() <= RETRY_NANOS) {
+            then.run();
+            return;
+        }
+        loop.after(RETRY_NANOS, () -> {
+            for (int i : waiting) statuses[i] = take(verdicts.get(i));
+            awaitOffers(verdicts, statuses, endNanos, then);
+        });
     }
 
     private Pacs002.Entry take(SystemVerdict verdict) {

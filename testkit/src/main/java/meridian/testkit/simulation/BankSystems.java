@@ -287,14 +287,19 @@ public final class BankSystems {
                 <FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>%s</TxSts>
                 <StsRsnInf><Rsn><Cd>%s</Cd></Rsn></StsRsnInf><AcctSvcrRef>%s</AcctSvcrRef></TxInfAndSts></FIToFIPmtStsRpt>
                 """.formatted(ticket.id(), code.isEmpty() ? "ACCP" : "RJCT", code, ref);
+        judge(
+                gateway,
+                pacs002,
+                statuses -> heard("payee", offer, statuses.getFirst().verdict()));
+    }
+
+    /// Sends any verdicts. The [Agreement] must have been told of each acceptance.
+    public void judge(SimGateway gateway, String pacs002, Consumer<List<Pacs002.Entry>> then) {
         var verdicts = SystemVerdict.allIn(Pacs008.readAndKeep(pacs002.getBytes(UTF_8), null, 1)
                 .others()
                 .getFirst()
                 .element());
-        call(
-                gateway,
-                life -> life.exchange.judge(verdicts, Duration.ofSeconds(2)),
-                statuses -> heard("payee", offer, statuses.getFirst().verdict()));
+        call(gateway, life -> life.exchange.judge(verdicts, Duration.ofSeconds(2)), then);
     }
 
     /// Gives `then` the outcome only if there is one.

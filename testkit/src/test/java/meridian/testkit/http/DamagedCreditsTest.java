@@ -27,7 +27,8 @@ class DamagedCreditsTest extends FollowUpsOverHttp {
     @Test
     void aLookUpThatMeetsDamageLeavesNoCreditForgotten() throws Exception {
         List<UUID> ids = Stream.generate(UUID::randomUUID).limit(CREDITS).toList();
-        String[] payments = ids.stream().map(id -> transaction(id, "B01-1", "B02-1", "1")).toArray(String[]::new);
+        String[] payments =
+                ids.stream().map(id -> transaction(id, "B01-1", "B02-1", "1")).toArray(String[]::new);
         var _ = sendUnasked("B01", pacs008("M", payments));
         assertEquals("ACSC", send("B02", pacs028(quote(ids.getLast()) + agent("InstdAgt", "B01"))));
         ledger.stop(GATEWAY);
@@ -37,13 +38,15 @@ class DamagedCreditsTest extends FollowUpsOverHttp {
         String returns = pacs004("M", ids.stream().map(id -> part("R", id, "1")).toArray(String[]::new));
 
         assertEquals(
-                Map.of("ACSC", CREDITS), sendUntilFinal(returns).stream().collect(groupingBy(each -> each, counting())));
+                Map.of("ACSC", CREDITS),
+                sendUntilFinal(returns).stream().collect(groupingBy(each -> each, counting())));
         assertEquals("1000.00", balance("B02-1"));
     }
 
     private void flipABitInEachTable() throws Exception {
         try (Stream<Path> files = Files.walk(directory.resolveSibling(GATEWAY))) {
-            List<Path> tables = files.filter(file -> file.toString().matches(".*/credits[^/]*/.*\\.sst")).toList();
+            List<Path> tables = files.filter(file -> file.toString().matches(".*/credits[^/]*/.*\\.sst"))
+                    .toList();
             assertFalse(tables.isEmpty());
             for (Path table : tables) {
                 byte[] bytes = Files.readAllBytes(table);

@@ -277,6 +277,48 @@ class AskThenPayTest {
     }
 
     @Test
+    void aVerdictIsTakenOnceWhileAnotherInItsMessageWaitsForItsOffer() {
+        var strangers = new Offer(2, consortium.bank(2).newId());
+        String named = "<TxId>T</TxId><UETR>";
+        systems.poll(payee, 0, Duration.ofMillis(1), _ -> {});
+        consortium.runFor(Duration.ofSeconds(3));
+        systems.send(payer, offer, message.replace("<UETR>", named), LONG, _ -> {});
+        var _ = next(payee, Delivery.Offered.class);
+        String verdicts = accepting("OrgnlTxId", "T") + accepting("OrgnlMsgId", "unknown");
+        var statuses = new ArrayList<Pacs002.Entry>();
+        systems.agreement().accepted(offer);
+        systems.judge(payee, "<FIToFIPmtStsRpt>" + verdicts + "</FIToFIPmtStsRpt>", statuses::addAll);
+        assertEquals(Verdict.PAID, next(payee, Delivery.Ended.class).fate().verdict());
+
+        SimGateway stranger = consortium.bank(2).gateway();
+        String namesake = systems.pacs008(strangers, PAYEE, 6).replace("<UETR>", named);
+        systems.send(stranger, strangers, namesake, LONG, _ -> {});
+        var _ = next(payee, Delivery.Offered.class);
+        assertTrue(statuses.isEmpty(), "the verdicts still wait");
+
+        assertEquals(Verdict.rejected("AB05", "payee_silent"), sendAndWait(stranger, strangers, namesake));
+        assertEquals(offer.id(), statuses.getFirst().id());
+    }
+
+    /// As when the system posts its verdict to both gateways, and only the other had the offer.
+    @Test
+    void aVerdictByTxIdAloneAcceptsNoOfferThatIsHandedOutAfterIt() {
+        systems.poll(payee, 0, Duration.ofMillis(1), _ -> {});
+        consortium.runFor(Duration.ofSeconds(3));
+        String namesake = systems.pacs008(offer, PAYEE, 6).replace("<UETR>", "<TxId>T</TxId><UETR>");
+
+        systems.judge(payee, "<FIToFIPmtStsRpt>" + accepting("OrgnlTxId", "T") + "</FIToFIPmtStsRpt>", _ -> {});
+        systems.send(payer, offer, namesake, LONG, _ -> {});
+        var _ = next(payee, Delivery.Offered.class);
+
+        assertEquals(Verdict.rejected("AB05", "payee_silent"), sendAndWait(payer, offer, namesake));
+    }
+
+    private static String accepting(String identifier, String name) {
+        return "<TxInfAndSts><%1$s>%2$s</%1$s><TxSts>ACCP</TxSts></TxInfAndSts>".formatted(identifier, name);
+    }
+
+    @Test
     void inAnOutageAcrossTheDeadlineNeitherBankHearsAnythingUntilTheLedgerIsBack() {
         Ticket ticket = offered();
         consortium.members().forEach(SimNode::pause);
