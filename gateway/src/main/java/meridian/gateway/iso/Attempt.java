@@ -186,7 +186,9 @@ final class Attempt {
                     || (answer.status() == Status.CANCELLED && !(decisions[i] instanceof Decision.Rejection));
             if (isAnothers) continue;
             boolean isCertified = answer.status().isCertified();
-            if (isCertified && followsAnotherUse(i)) continue;
+            // An announcement's answer must say whether its UETR has paid, which only a look shows.
+            UUID aside = instructions.get(i).identity().announcementId();
+            if (isCertified && decisions[i].id().equals(aside)) continue;
             if (isCertified && decisions[i] instanceof Decision.Rejection rejection) {
                 answer = new Answer(
                         answer.status(),
@@ -198,11 +200,6 @@ final class Attempt {
             }
             settlements[i] = new Settlement(decisions[i].id(), answer, isCertified ? salts.get(position) : "");
         }
-    }
-
-    /// An announcement whose UETR is used is answered as its resend would be, which says whether that has paid.
-    private boolean followsAnotherUse(int i) {
-        return instructions.get(i).obstacle() == Obstacle.SETTLED_ELSEWHERE && weighed.containsKey(i);
     }
 
     private CompletableFuture<Void> lookOrFail(List<Integer> some, long minHeight) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Await;
@@ -63,6 +64,27 @@ class SpareAnswersTest {
         assertTrue(took.compareTo(timeout) <= 0, () -> "in simulated time it took " + took);
     }
 
+    @Test
+    void anAnnouncementThatTheWriterReplaysIsToldThatItsUetrHasPaid() {
+        consortium.runFor(ofSeconds(2));
+        UUID uetr = bank.newId();
+        Instruction announcement = transaction(uetr).with(null, null, Obstacle.SETTLED_ELSEWHERE);
+        bank.submit(new Operation.Transfer(uetr, new AccountId(0, 1), new AccountId(0, 2), 2));
+        var rejection = new Decision.Reject(Ids.ofAnnouncement(uetr), Hash.ZERO, Obstacle.SETTLED_ELSEWHERE);
+        var _ = consortium.awaitCertificate(bank.submit(rejection.operation(keys.seal(Hash.ZERO))));
+
+        List<Settlement> said = bank.awaitRead(_ -> settler()
+                .askAndSettle(
+                        List.of(announcement), Asking.NOBODY, Await.DEFAULT, ofSeconds(2), new CompletableFuture<>()));
+
+        assertTrue(said.getFirst().answer().status().isCertified(), said::toString);
+        assertTrue(said.getFirst().warning().contains("already applied"), said::toString);
+    }
+
+    private Settler settler() {
+        return new Settler(spare.core(), keys, 0, null, () -> consortium.now().toNanos(), Runnable::run);
+    }
+
     private Instruction transaction(UUID id) {
         var agent = new Agent("", bank.toString(), "");
         return new Instruction(
@@ -84,9 +106,7 @@ class SpareAnswersTest {
     }
 
     private List<Answer> atTheSpare(List<Instruction> sent, Duration timeout) {
-        var settler =
-                new Settler(spare.core(), keys, 0, null, () -> consortium.now().toNanos(), Runnable::run);
-        return bank.awaitRead(_ -> settler.settle(sent, Rejecting.PERMANENT, null, Await.COMMIT, timeout)).stream()
+        return bank.awaitRead(_ -> settler().settle(sent, Rejecting.PERMANENT, null, Await.COMMIT, timeout)).stream()
                 .map(Settlement::answer)
                 .toList();
     }
