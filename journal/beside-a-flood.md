@@ -74,3 +74,22 @@ The gain for lookups cannot be told from the quieter host's: 3.0.0 once took the
 - Six other cases of `greedy-clients` missed in the second series, at 3.7 to 5.4 times: `leaked-connections`, `large-bodies`, `many-elements`, `new-names`, `missing-receipts`
   and `waiting-headers`. No payment failed. They had passed for 3.0.0. The clusters beside it started, saturated their cores and stopped meanwhile, which may be the cause,
   but a regression is not ruled out.
+
+## Each drill alone
+
+These are single runs of `a0e43e61`, with nothing else on the machine. `quiet-bank` passed on 32 cores: the p99 went from 9.8 to 11.5 ms beside lookups, and from 9.3 to 12.7
+beside the flood. `greedy-clients` on eight cores passed 13 cases, with four of the six above among them. **Two still miss, and are not fixed.**
+
+| Case | p99 in the whole drill, ms | In a run of only these two, with the collector's log | What that log showed at the gateway |
+|---|---|---|---|
+| `waiting-headers` | 9.4 to 29.6 | 9.2 to 23.2 | Ten pauses, 108 ms together, within 0.4 s. The heap after a collection rose from 145 to about 225 MB and stayed there |
+| `many-elements` | 8.7 to 21.3 | 9.1 to 12.5 | Humongous allocations began a marking cycle every 3 to 4 s, with pauses of 3 to 10 ms |
+
+A `Request` keeps its whole head while it waits, so the likely cause of the first is that the collector copies 90 headers for each waiting write. Dropping the headers once the
+handler has read them is the next thing to try. The second did not miss while it was logged, so its cause is not established.
+
+A review of the hold found three more gaps, by reading only:
+
+- A chunked body counts as 16 KiB whatever its size, so a flood of large chunked writes is not noticed.
+- A neighbour whose writes are all over 16 KiB is not given way to.
+- The pace changes only after 20 small writes. So beside a neighbour that pays every 4 s, it rises from 4 MiB/s by at most a tenth in 80 s.
