@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import meridian.protocol.crypto.Ed25519;
-import meridian.server.http.NativeCiphers;
 
 /// Loads the native libraries beside the main thread, which meanwhile reads the settings. Each takes a cold JVM some
 /// tenths of a second, and a restart counts against the ten seconds in which service must resume.

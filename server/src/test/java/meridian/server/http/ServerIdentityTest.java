@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
+import meridian.server.process.NativeCiphers;
 import meridian.transport.FreePorts;
 import meridian.transport.io.IoThreads;
 import meridian.transport.process.SecretFiles;

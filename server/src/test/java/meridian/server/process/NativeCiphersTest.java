@@ -1,4 +1,4 @@
-package meridian.server.http;
+package meridian.server.process;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;

@@ -1,4 +1,4 @@
-package meridian.server.http;
+package meridian.server.process;
 
 import java.security.Provider;
 import java.security.Security;
