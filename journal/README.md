@@ -166,3 +166,10 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [figures-of-4.0.0](figures-of-4.0.0.md): This release in turn with 3.0.0, the baseline and the Fabric-X orderer.
 - [checks-of-3.0.0](checks-of-3.0.0.md): The last searches for failing seeds, and the removals that went unnoticed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job. **Superseded** by [national-on-machines](national-on-machines.md).
+
+## Earlier figures
+
+- [earlier-gateway-and-fault-figures](earlier-gateway-and-fault-figures.md): Earlier figures of gateways and fault runs.
+- [early-drill-figures](early-drill-figures.md): Early figures for proofs, catching up and execution.
+- [operating-figures](operating-figures.md): Figures for operators.
+- [release-2-figures](release-2-figures.md): Figures from 2.0.0 until just before 4.0.0.

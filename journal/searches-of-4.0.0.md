@@ -11,7 +11,8 @@ A profile found nothing to gain: the largest method had 5% of the samples.
 | 61,000,000 to 61,000,086 | 87 | All | 17b957e1 | None |
 | 61,001,000 to 61,020,999 | 20,000 | One each | 17b957e1 | [61002584](bugs/ceremony-with-no-stored-block.md), [61006137 and 61010925](bugs/stale-snapshot-offers.md) |
 | 61,100,000 to 61,102,301 | 2,302 | All | 17b957e1 | [61101530](bugs/rival-behind-a-revoked-opening.md) |
-| 61,102,302 to 61,103,269 | 966 | All | 7dfc632a | None |
+| 61,102,302 to 61,103,457 | 1,156 | All | 7dfc632a | None |
+| Of 61,103,458 to 61,104,072 | 610 | All | a0372b52 | None |
 
 All four were stalls. Each passes on its own build with its fix alone.
 

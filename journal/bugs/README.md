@@ -331,3 +331,13 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [set-ups-left-to-chance](set-ups-left-to-chance.md): Two tests left their set-ups to chance.
 - [simulated-start](simulated-start.md): A simulated node heard messages before its start had returned.
 - [test-depends-on-a-logger](test-depends-on-a-logger.md): A test failed after a command had run in its JVM.
+
+## Found by the checks of 4.0.0
+
+- [ceremony-with-no-stored-block](ceremony-with-no-stored-block.md): A ledger could not be restarted in its first moments.
+- [deposed-writer-says-unknown](deposed-writer-says-unknown.md): A deposed writer called a paid transfer unknown.
+- [needless-silence](needless-silence.md): Two offers that end in `AB05` needlessly.
+- [rival-behind-a-revoked-opening](rival-behind-a-revoked-opening.md): A bank could not pay after a change of keys during a takeover.
+- [stale-snapshot-offers](stale-snapshot-offers.md): A new node asked only for snapshots that had gone.
+- [twin-answered-by-another](twin-answered-by-another.md): One twin's payment answered for another.
+- [unsaved-messages](unsaved-messages.md): A message that no disk had was acknowledged.
