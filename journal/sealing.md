@@ -85,7 +85,7 @@ part of the data folder, where the audited party could plant one of its own snap
 
 ## Two sizes
 
-[The manual](../docs/performance.md#a-long-history) has the table. What it leaves open:
+[The manual](release-2-figures.md#a-long-history) has the table. What it leaves open:
 
 - **A refill from peers** is serial: the source unpacks a page, then the asker checks it, then asks for the next. Of 217 s the source's loop worked 63 and the
   sealing 84. Two pages under way, or two sources, should about double it. We left it, since the node's own store now covers a lost disk.

@@ -54,7 +54,7 @@ inlining by itself when warm. In a blackout it cut that compiler's CPU from 2.5 
 The warm job, 60,000/s after 45 s, ran once for both side by side, on 16 cores each of a machine whose host withheld a tenth of the CPU time. The median was 63 ms against
 65, the p99 159 against 146, and a member used 95 CPU-seconds against 105. One run cannot tell the waits apart.
 
-[The drill](../docs/performance.md#a-crowded-restart) on that machine gave 19.8 and 20.1 s, against 21.6 and 24.2 for 3.0.0. In its default layout the gateways were open after 14.2 and
+[The drill](release-2-figures.md#a-crowded-restart) on that machine gave 19.8 and 20.1 s, against 21.6 and 24.2 for 3.0.0. In its default layout the gateways were open after 14.2 and
 20.9 s, and with the old thresholds after 19.5 s, but the host took too much CPU for a comparison. All of these runs predate the nodes' giving way to gateways on a shared host.
 
 ## What failed

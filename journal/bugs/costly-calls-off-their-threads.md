@@ -12,7 +12,7 @@ and was released only after the server had closed, which needs that thread. So b
 **Cost.** A bank's feed and operating calls queue behind its own large bodies. Not measured.
 
 **The drill still fails.** It ran on eight cores of its own with its folder in memory, while the machine's load average was about 100. No payment failed. `unread-answers` had 65 ms in calm and 73 ms beside the client,
-where an earlier run had 26 and 131. But so high a calm shows little. [Five other cases missed](../../docs/performance.md#beside-a-misbehaving-client), of which only `large-bodies` had in that earlier run.
+where an earlier run had 26 and 131. But so high a calm shows little. [Five other cases missed](../release-2-figures.md#beside-a-misbehaving-client), of which only `large-bodies` had in that earlier run.
 
 In another run the collector's log showed about 300 ms of pauses in the 14 s of `large-bodies`, many begun by large arrays. That is over 1% of the time, so it sets the p99 of every bank in the JVM. No share bounds a pause,
 and the cure would be bodies and answers kept in small pieces, which was not built. The other four were not traced. No test shows this, since it is a matter of time alone.

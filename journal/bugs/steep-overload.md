@@ -28,4 +28,4 @@ simulator, whose queues are small. Refusing what has waited unsigned for over a 
 After the overload, too, only the worst bank waited long, for 5 s at first, while the median was 0.2 s. A full queue is the likely cause, but the run had no counters.
 Taking ids back out of the queue would touch the order of arrays and the proof of a refusal, for a load of fifteen times the promised burst.
 
-[The manual](../../docs/performance.md#after-an-overload) has the runs of `overload` and `backlog`, and `maintenance` has [its own entry](maintenance-times-itself.md).
+[The manual](../release-2-figures.md#after-an-overload) has the runs of `overload` and `backlog`, and `maintenance` has [its own entry](maintenance-times-itself.md).
