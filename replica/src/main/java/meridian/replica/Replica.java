@@ -16,6 +16,7 @@ import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.Records;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.Direction;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.proof.BlockResults;
@@ -125,6 +126,14 @@ public final class Replica implements Part {
                 || message instanceof ConsensusMessage.EarlyCertified
                 || message instanceof ConsensusMessage.Beat
                 || message instanceof ConsensusMessage.RelayedBatch;
+    }
+
+    @Override
+    public boolean accepts(Peer from, Class<? extends Message> kind) {
+        if (!(from instanceof Peer.Node(String name))) return Direction.GATEWAY_TO_NODE.carries(kind);
+        Node sender = follower.status().roster().node(name);
+        return (sender != null && sender.isWatcher() ? Direction.WATCHER_TO_NODE : Direction.NODE_TO_NODE)
+                .carries(kind);
     }
 
     @Override

@@ -35,6 +35,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Direction;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.operation.AccountId;
@@ -437,6 +438,11 @@ public final class Gateway implements Receiver {
                     listener.paymentKeyChanged(signer);
                     return engine.reads.onceOpen(deadline, () -> completedFuture(engine.status()));
                 }));
+    }
+
+    @Override
+    public boolean accepts(Peer from, Class<? extends Message> kind) {
+        return Direction.NODE_TO_GATEWAY.carries(kind);
     }
 
     @Override

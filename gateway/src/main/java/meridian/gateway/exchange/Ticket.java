@@ -23,7 +23,7 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
     private static final int BYTES = 42 + Reference.MAX_BYTES + Vouchers.BYTES + Long.BYTES;
 
     /// Names one payment's terms. A transfer has the same one only if it pays just what was offered.
-    public record Ref(long high, long low) implements Writable {
+    public record Ref(long high, long low) implements Writable, Comparable<Ref> {
         /// Tells it from a bank's own reference in the same element. Together they have 35 characters.
         static final String PREFIX = "MRD";
 
@@ -43,6 +43,12 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
         @Override
         public void write(Writer out) {
             out.i64(high).i64(low);
+        }
+
+        /// See [Hash#compareTo].
+        @Override
+        public int compareTo(Ref that) {
+            return high != that.high ? Long.compare(high, that.high) : Long.compare(low, that.low);
         }
 
         @Override

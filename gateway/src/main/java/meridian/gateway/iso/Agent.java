@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Names;
@@ -11,9 +12,16 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param system the clearing system of the member id
 /// @param otherScheme the scheme of the other id, which is to that what a clearing system is to a member id
-public record Agent(String bic, String system, String memberId, String otherScheme, String otherId) {
+public record Agent(String bic, String system, String memberId, String otherScheme, String otherId)
+        implements Comparable<Agent> {
     /// Before a bank's name in a member id. Unlike the bare name, that meant nothing else before the bank joined.
     private static final String NAMED = "bank:";
+
+    private static final Comparator<Agent> ORDER = Comparator.comparing(Agent::bic)
+            .thenComparing(Agent::memberId)
+            .thenComparing(Agent::otherId)
+            .thenComparing(Agent::system)
+            .thenComparing(Agent::otherScheme);
 
     public Agent {
         bic = Identifiers.fullBic(Identifiers.compact(Content.normalised(bic)));
@@ -93,5 +101,11 @@ public record Agent(String bic, String system, String memberId, String otherSche
                                 .count()
                         > 1
                 && inNoSystem().bankFixedBy(genesis) == null;
+    }
+
+    /// Keeps a table quick though its keys were chosen to have one `hashCode`.
+    @Override
+    public int compareTo(Agent that) {
+        return ORDER.compare(this, that);
     }
 }

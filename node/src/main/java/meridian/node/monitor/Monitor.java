@@ -84,6 +84,11 @@ public final class Monitor {
             }
 
             @Override
+            public boolean accepts(Peer from, Class<? extends Message> kind) {
+                return receiver.accepts(from, kind);
+            }
+
+            @Override
             public boolean wants(Peer from, Lane lane) {
                 return receiver.wants(from, lane);
             }

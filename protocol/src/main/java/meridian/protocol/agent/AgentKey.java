@@ -3,6 +3,7 @@ package meridian.protocol.agent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.roster.Bank;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param system the clearing system within which a member id counts. Empty if it names none, and for a BIC
 /// @param id a BIC of 11 characters, or a member id
-public record AgentKey(Kind kind, String system, String id) implements Writable {
+public record AgentKey(Kind kind, String system, String id) implements Writable, Comparable<AgentKey> {
     /// Before a bank's name, this makes a member id that can never mean anything else.
     public static final String NAMED = "bank:";
 
     private static final int MAX_TEXT_BYTES = 140;
     private static final int SHORT_BIC = 8;
     private static final String HEAD_OFFICE = "XXX";
+    private static final Comparator<AgentKey> ORDER =
+            Comparator.comparing(AgentKey::id).thenComparing(AgentKey::system).thenComparing(AgentKey::kind);
 
     public enum Kind {
         BIC,
@@ -85,6 +88,12 @@ public record AgentKey(Kind kind, String system, String id) implements Writable 
         out.u8(kind.ordinal());
         if (kind == Kind.MEMBER) out.text(system);
         out.text(id);
+    }
+
+    /// Keeps a table quick though its keys were chosen to have one `hashCode`.
+    @Override
+    public int compareTo(AgentKey that) {
+        return ORDER.compare(this, that);
     }
 
     @Override

@@ -9,7 +9,7 @@ import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// A SHA-256 digest.
-public record Hash(long a, long b, long c, long d) implements Writable {
+public record Hash(long a, long b, long c, long d) implements Writable, Comparable<Hash> {
     public static final int BYTES = 32;
     public static final Hash ZERO = new Hash(0, 0, 0, 0);
 
@@ -48,6 +48,15 @@ public record Hash(long a, long b, long c, long d) implements Writable {
     @Override
     public int hashCode() {
         return 31 * (31 * (31 * Long.hashCode(a) + Long.hashCode(b)) + Long.hashCode(c)) + Long.hashCode(d);
+    }
+
+    /// A peer can choose keys that all have one `hashCode`. A `HashMap` stays quick with those only if their own class
+    /// is `Comparable`, so every class whose values a peer chooses as keys is.
+    @Override
+    public int compareTo(Hash that) {
+        if (a != that.a) return Long.compareUnsigned(a, that.a);
+        if (b != that.b) return Long.compareUnsigned(b, that.b);
+        return c != that.c ? Long.compareUnsigned(c, that.c) : Long.compareUnsigned(d, that.d);
     }
 
     @Override

@@ -9,7 +9,7 @@ import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// An Ed25519 public key as it is encoded. [SignatureScheme#isValidKey] says whether it is a usable one.
-public record PublicKey(Bytes bytes) implements Writable {
+public record PublicKey(Bytes bytes) implements Writable, Comparable<PublicKey> {
     public static final int BYTES = 32;
 
     public PublicKey {
@@ -42,6 +42,12 @@ public record PublicKey(Bytes bytes) implements Writable {
     @Override
     public int hashCode() {
         return bytes.hashCode();
+    }
+
+    /// See [Hash#compareTo].
+    @Override
+    public int compareTo(PublicKey that) {
+        return bytes.compareTo(that.bytes);
     }
 
     @Override

@@ -1,9 +1,13 @@
 package meridian.protocol.message;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writer;
 
 /// A message on the wire: its family, its tag within the family, and its fields.
@@ -11,7 +15,38 @@ public final class Messages {
     /// Peers compare this when they connect.
     public static final int VERSION = 3;
 
+    /// In the order of their numbers, which count from 1.
+    private static final List<Variants<? extends Message>> FAMILIES = List.of(
+            ConsensusMessage.VARIANTS,
+            ClientMessage.VARIANTS,
+            FollowMessage.VARIANTS,
+            MembershipMessage.VARIANTS,
+            EvidenceMessage.VARIANTS,
+            MonitorMessage.VARIANTS,
+            PostMessage.VARIANTS);
+
+    /// By a message's first two bytes.
+    private static final Map<Integer, Class<? extends Message>> KINDS = new HashMap<>();
+
+    static {
+        for (int i = 0; i < FAMILIES.size(); i++) {
+            int family = (i + 1) << Byte.SIZE;
+            FAMILIES.get(i).tags().forEach((kind, tag) -> KINDS.put(family | tag, kind.asSubclass(Message.class)));
+        }
+    }
+
     private Messages() {}
+
+    public static List<Class<? extends Message>> kinds() {
+        return List.copyOf(KINDS.values());
+    }
+
+    /// What these bytes would decode to, at no cost. Throws [MalformedException] for an unknown family or tag.
+    public static Class<? extends Message> kindOf(ByteBuffer bytes) {
+        var kind = KINDS.get(new Reader(bytes).u16());
+        if (kind == null) throw new MalformedException("unknown kind of message");
+        return kind;
+    }
 
     public static byte[] encode(Message message) {
         var out = new Writer();
@@ -38,15 +73,8 @@ public final class Messages {
     }
 
     private static Message read(Reader in) {
-        return switch (in.u8()) {
-            case 1 -> ConsensusMessage.VARIANTS.read(in);
-            case 2 -> ClientMessage.VARIANTS.read(in);
-            case 3 -> FollowMessage.VARIANTS.read(in);
-            case 4 -> MembershipMessage.VARIANTS.read(in);
-            case 5 -> EvidenceMessage.VARIANTS.read(in);
-            case 6 -> MonitorMessage.VARIANTS.read(in);
-            case 7 -> PostMessage.VARIANTS.read(in);
-            default -> throw new MalformedException("unknown family of message");
-        };
+        int family = in.u8();
+        MalformedException.require(family >= 1 && family <= FAMILIES.size(), "unknown family of message");
+        return FAMILIES.get(family - 1).read(in);
     }
 }

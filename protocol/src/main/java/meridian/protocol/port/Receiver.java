@@ -9,6 +9,11 @@ import meridian.protocol.message.Message;
 public interface Receiver {
     void receive(Peer from, Message message);
 
+    /// Whether this peer may ever send this kind of message here. If not, it is dropped without being decoded.
+    default boolean accepts(Peer from, Class<? extends Message> kind) {
+        return true;
+    }
+
     /// Whether what this peer sends on this lane is of any use just now. If not, it is dropped without being decoded.
     default boolean wants(Peer from, Lane lane) {
         return true;

@@ -5,7 +5,7 @@ import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /// A byte string that compares by content. Whoever wraps an array gives up the right to change it.
-public record Bytes(byte[] array) implements Writable {
+public record Bytes(byte[] array) implements Writable, Comparable<Bytes> {
     public int size() {
         return array.length;
     }
@@ -23,6 +23,11 @@ public record Bytes(byte[] array) implements Writable {
     @Override
     public int hashCode() {
         return Arrays.hashCode(array);
+    }
+
+    @Override
+    public int compareTo(Bytes that) {
+        return Arrays.compareUnsigned(array, that.array);
     }
 
     @Override

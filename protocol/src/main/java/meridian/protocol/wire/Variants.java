@@ -1,5 +1,6 @@
 package meridian.protocol.wire;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,11 @@ public final class Variants<T extends Writable> {
             throw new IllegalArgumentException(name + " lists " + type + " or its tag twice");
         }
         return this;
+    }
+
+    /// Each variant with its tag.
+    public Map<Class<?>, Integer> tags() {
+        return Collections.unmodifiableMap(tags);
     }
 
     public void write(Writer out, T value) {

@@ -14,6 +14,7 @@ import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.FeedPage;
+import meridian.protocol.wire.Writable;
 import meridian.replica.archive.Archive;
 import meridian.replica.archive.OldBlocks;
 import meridian.replica.follower.Findings.Found;
@@ -119,7 +120,7 @@ final class HistoryReads {
 
     private void inBlock(Asker asker, long height, Function<List<OpenBlock>, Optional<Found>> find) {
         submit(
-                asker.queryId(),
+                idOf(asker),
                 BLOCK_BYTES,
                 new Search(
                         asker,
@@ -132,7 +133,7 @@ final class HistoryReads {
     void resultAt(Asker asker, Question.ResultAt question) {
         var found = new Found(question.height(), new Finding.ResultAt());
         submit(
-                asker.queryId(),
+                idOf(asker),
                 BLOCK_BYTES,
                 new Search(asker, question.height(), (_, _) -> List.of(), _ -> Optional.of(found), null));
     }
@@ -155,7 +156,7 @@ final class HistoryReads {
         var end = state.state().feed();
         int topic = Topics.feedOf(asker.bank());
         submit(
-                asker.queryId(),
+                idOf(asker),
                 SEARCH_BYTES,
                 new Search(
                         asker,
@@ -166,8 +167,12 @@ final class HistoryReads {
                         anchor));
     }
 
+    private static Writable idOf(Asker asker) {
+        return out -> out.u64(asker.queryId());
+    }
+
     /// A bank that was idle asks from an old height, and all that it needs is recent. So the log is tried first.
-    private void submit(Object topic, int bytes, Search search) {
+    private void submit(Writable topic, int bytes, Search search) {
         Asker asker = search.asker;
         Runnable inOld = () -> old.add(asker, topic, bytes, done -> searchOld(search, done));
         store.loop()

@@ -3,12 +3,14 @@ package meridian.replica.follower;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.Mailbox;
 import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.Writable;
 
 /// Runs gateways' searches one at a time, with the banks taking turns. Confined to its loop.
 ///
@@ -20,7 +22,17 @@ final class SearchQueue {
 
     /// Only a gateway's own copy of its chain asks for it, so an equal question about that is a repeat. Any other
     /// may be another caller's, and is a repeat only under the same id.
-    private record Asked(Peer.Gateway gateway, Object topic) {}
+    private record Asked(int bank, long session, Bytes topic) implements Comparable<Asked> {
+        private static final Comparator<Asked> ORDER = Comparator.comparingInt(Asked::bank)
+                .thenComparingLong(Asked::session)
+                .thenComparing(Asked::topic);
+
+        /// Keeps a table quick though its keys were chosen to have one `hashCode`.
+        @Override
+        public int compareTo(Asked that) {
+            return ORDER.compare(this, that);
+        }
+    }
 
     private record Waiting(Asker asker, Consumer<Runnable> search) {}
 
@@ -33,8 +45,8 @@ final class SearchQueue {
     }
 
     /// @param search is given what it must run on this loop once it is over
-    void add(Asker asker, Object topic, int bytes, Consumer<Runnable> search) {
-        var asked = new Asked(asker.gateway(), topic);
+    void add(Asker asker, Writable topic, int bytes, Consumer<Runnable> search) {
+        var asked = new Asked(asker.bank(), asker.gateway().session(), new Bytes(topic.encoded()));
         Waiting repeated = waiting.put(asked, new Waiting(asker, search));
         if (repeated != null) repeated.asker.superseded();
         else if (!turns.add(asker.bank(), bytes, () -> start(asked), () -> decline(asked))) decline(asked);

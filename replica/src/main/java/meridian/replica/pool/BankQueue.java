@@ -20,7 +20,15 @@ final class BankQueue {
     private static final int MAX_BYTES = 2 * Limits.WINDOW_BYTES;
 
     /// Where a batch applies. An opening has sequence 0, and its predecessor is the last opening.
-    private record Position(Hash predecessor, long sequence) {
+    private record Position(Hash predecessor, long sequence) implements Comparable<Position> {
+        /// See [Hash#compareTo].
+        @Override
+        public int compareTo(Position that) {
+            return sequence != that.sequence
+                    ? Long.compare(sequence, that.sequence)
+                    : predecessor.compareTo(that.predecessor);
+        }
+
         static Position of(Batch batch) {
             return new Position(batch.header().predecessor(), batch.header().sequence());
         }

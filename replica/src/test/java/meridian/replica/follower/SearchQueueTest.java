@@ -54,7 +54,7 @@ class SearchQueueTest {
     }
 
     private void ask(long id, int bank, String topic) {
-        queue.add(new Noting(new Peer.Gateway(bank, 1), id, events), topic, SEARCH_BYTES, ending -> {
+        queue.add(new Noting(new Peer.Gateway(bank, 1), id, events), out -> out.text(topic), SEARCH_BYTES, ending -> {
             events.add(id + " searched");
             endings.add(ending);
         });

@@ -102,6 +102,11 @@ public final class Hijack {
             }
 
             @Override
+            public boolean accepts(Peer from, Class<? extends Message> kind) {
+                return honest.accepts(from, kind);
+            }
+
+            @Override
             public boolean wants(Peer from, Lane lane) {
                 return honest.wants(from, lane);
             }

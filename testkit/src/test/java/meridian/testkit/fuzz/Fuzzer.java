@@ -16,7 +16,8 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.search.Mutations;
 
 /// Feeds a parser changed copies of good input. It may accept one or refuse it with its own named exception, and must
-/// never throw anything else or allocate much more than it was given. `-Dfuzz.rounds=N` searches for longer.
+/// never throw anything else, or take memory or processor time out of all proportion to what it was given.
+/// `-Dfuzz.rounds=N` searches for longer.
 ///
 /// The test of a parser that is private to its package stands in that package.
 public final class Fuzzer {
@@ -27,6 +28,8 @@ public final class Fuzzer {
     private static final int ROUNDS = Integer.getInteger("fuzz.rounds", 2000);
     private static final long SPARE_BYTES = 4 << 20;
     private static final long BYTES_PER_INPUT_BYTE = 2000;
+    private static final long SPARE_NANOS = 2_000_000_000;
+    private static final long NANOS_PER_INPUT_BYTE = 1000;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     private static final Pattern WORD = Pattern.compile("\"[^\"]*\"|[\\w.+-]+");
     private static final Pattern TOKEN = Pattern.compile("\"[^\"]*\"|[\\w.+-]+|\\[[^\\[\\]]*]|\\{[^{}]*}");
@@ -93,7 +96,12 @@ public final class Fuzzer {
             byte[] input = dice.pick(samples);
             for (long changes = dice.scale(1, 3); changes > 0; changes--) input = change.apply(input, dice);
             long before = THREADS.getCurrentThreadAllocatedBytes();
+            long startNanos = THREADS.getCurrentThreadCpuTime();
             if (!accepts(input, refusal, parser)) refused++;
+            long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+            if (nanos > SPARE_NANOS + NANOS_PER_INPUT_BYTE * input.length) {
+                throw new AssertionError(nanos + " ns of processor time went on " + show(input));
+            }
             long allocated = THREADS.getCurrentThreadAllocatedBytes() - before;
             if (allocated > SPARE_BYTES + BYTES_PER_INPUT_BYTE * input.length) {
                 throw new AssertionError(allocated + " bytes were allocated for " + show(input));

@@ -8,6 +8,7 @@ import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Messages;
+import meridian.protocol.port.Receiver;
 import org.jspecify.annotations.Nullable;
 
 /// One lane between two peers that have each proved a key. It has a [Connection] to itself, unless it is one of
@@ -104,10 +105,11 @@ final class Stream {
         Peer sender = from.hello.sender();
         traffic.receivedMessages.increment();
         traffic.receivedBytes.add(Frames.HEADER_BYTES + payload.remaining());
-        if (!endpoint.receiver().wants(sender, handshake.lane())) return;
+        Receiver receiver = endpoint.receiver();
+        if (!receiver.wants(sender, handshake.lane()) || !receiver.accepts(sender, Messages.kindOf(payload))) return;
         Message message = Messages.decode(payload);
         if (message.lane() != handshake.lane()) throw new Refusal("malformed_message", "it belongs on another lane");
-        endpoint.receiver().receive(sender, message);
+        receiver.receive(sender, message);
     }
 
     void invited(Lane lane) {

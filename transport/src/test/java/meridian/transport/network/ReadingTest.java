@@ -7,12 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.atomic.AtomicInteger;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
+import meridian.protocol.message.Question;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.Bytes;
 import meridian.transport.network.Sandbox.Inbox;
 import org.junit.jupiter.api.AutoClose;
@@ -35,6 +38,25 @@ class ReadingTest {
     }
 
     private final Unhurried unhurried = new Unhurried();
+
+    @Test
+    void aKindOfMessageThatIsNotAcceptedIsNotDecoded() throws Exception {
+        var inbox = new Inbox() {
+            @Override
+            public boolean accepts(Peer from, Class<? extends Message> kind) {
+                return kind != ClientMessage.Query.class;
+            }
+        };
+        sandbox.node(B, inbox);
+        var gateway = sandbox.gateway(sandbox.gatewayKey, new Inbox());
+
+        // Decoding this one would end the connection.
+        var tooMany = Collections.nCopies(Question.Balance.MAX_ACCOUNTS + 1, new AccountId(0, 1));
+        gateway.send(B, new ClientMessage.Query(1, 1, new Question.Balance(tooMany, 0)));
+        gateway.send(B, new ClientMessage.Poll(1));
+
+        assertEquals(new ClientMessage.Poll(1), inbox.next().message());
+    }
 
     @Test
     void whatIsNotUrgentIsReadOnlyTenTimesASecond() throws Exception {

@@ -274,7 +274,8 @@ public final class SimNetwork {
         Processor processor = link.to.process.machine().processor();
         processor.tally().add(Tally.Deed.FRAMES_READ, 1);
         processor.work(wireNanos(processor.costs(), message, bytes));
-        if (!link.to.receiver.wants(link.from.identity, message.lane())) return;
+        if (!link.to.receiver.wants(link.from.identity, message.lane())
+                || !link.to.receiver.accepts(link.from.identity, message.getClass())) return;
         if (carriesData(message)) processor.work(bytes * processor.costs().hashedByte());
         if (Trace.isOn()) Trace.note(scheduler, () -> describe(link, message));
         link.to.receiver.receive(link.from.identity, message);
