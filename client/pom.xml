@@ -25,5 +25,12 @@
       <version>11.8.1</version>
       <classifier>${rocksdb.classifier}</classifier>
     </dependency>
+    <dependency>
+      <groupId>meridian</groupId>
+      <artifactId>meridian-transport</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -50,7 +50,7 @@
 
   <build>
     <plugins>
-      <!-- The server's tests share FreePorts. -->
+      <!-- Other modules' tests share FreePorts and Harms. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

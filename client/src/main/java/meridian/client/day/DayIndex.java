@@ -41,6 +41,8 @@ final class DayIndex implements AutoCloseable {
         tables = new DayTables(folder);
         try {
             open = totalsAt(OPEN_DAY);
+            // A table goes at once, and the position that has moved past it may not have been saved.
+            if (open != null && !tables.days().containsKey(open.day())) abandon();
         } catch (RocksDBException | RuntimeException e) {
             tables.close();
             throw e;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import meridian.client.store.RocksLogs;
+import meridian.client.store.RocksOwner;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -90,12 +91,20 @@ final class DayTables implements AutoCloseable {
             closeOptions();
             throw e;
         }
+        try {
+            RocksOwner.require(db, folder);
+        } catch (RocksDBException e) {
+            close();
+            throw e;
+        }
     }
 
     private static List<byte[]> familiesIn(Path folder) throws RocksDBException {
         if (!Files.exists(folder.resolve("CURRENT"))) return List.of(RocksDB.DEFAULT_COLUMN_FAMILY);
         try (var plain = new Options()) {
-            return RocksDB.listColumnFamilies(plain, folder.toString());
+            List<byte[]> names = RocksDB.listColumnFamilies(plain, RocksLogs.checked(folder));
+            if (names.isEmpty()) throw new RocksDBException("the tables of " + folder + " cannot be listed");
+            return names;
         }
     }
 

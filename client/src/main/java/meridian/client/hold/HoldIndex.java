@@ -7,6 +7,7 @@ import java.util.UUID;
 import meridian.client.hold.HoldFate.Position;
 import meridian.client.hold.HoldFate.State;
 import meridian.client.store.RocksLogs;
+import meridian.client.store.RocksOwner;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -48,6 +49,12 @@ final class HoldIndex implements AutoCloseable {
             db = RocksDB.open(options, RocksLogs.checked(folder));
         } catch (RocksDBException e) {
             options.close();
+            throw e;
+        }
+        try {
+            RocksOwner.require(db, folder);
+        } catch (RocksDBException e) {
+            close();
             throw e;
         }
     }

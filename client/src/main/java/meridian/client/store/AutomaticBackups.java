@@ -15,7 +15,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.port.ObjectStoreException;
 import org.jspecify.annotations.Nullable;
 
-/// Restores a gateway's store when it has no index, and then backs it up again and again. Only the restore waits for
+/// Restores a gateway's store when it has no whole index, and backs it up again and again. Only the restore waits for
 /// the object store: backups run on another thread, which nobody waits for.
 public final class AutomaticBackups implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(AutomaticBackups.class.getName());
@@ -26,6 +26,7 @@ public final class AutomaticBackups implements AutoCloseable {
     private final BackupOwner owner;
     private final Duration interval;
     private final BackupShelf shelf;
+    private final Restores restores;
     private final Chores chores = new Chores();
     private volatile Signer key;
     private volatile @Nullable BackupWriter writer;
@@ -49,17 +50,13 @@ public final class AutomaticBackups implements AutoCloseable {
         interval = settings.interval();
         key = paymentKey;
         shelf = new BackupShelf(settings.store(), owner, () -> key, InstantSource.system());
+        restores = new Restores(data, shelf, RESTORE_PATIENCE);
         emptyMillis = shelf.nowMillis();
     }
 
-    /// Like [RocksStore#open], but an index that is missing or unreadable comes from the newest backup.
+    /// Like [RocksStore#open], but an index that is missing or damaged, now or later, comes from a backup.
     public RocksStore openStore(RocksResources resources) {
-        return RocksStore.open(
-                resources,
-                data,
-                owner.domain().ledger(),
-                owner.bank(),
-                () -> BackupRestore.into(data, shelf, RESTORE_PATIENCE));
+        return RocksStore.open(resources, data, owner.domain().ledger(), owner.bank(), restores);
     }
 
     public void start(RocksStore store) {
@@ -88,6 +85,7 @@ public final class AutomaticBackups implements AutoCloseable {
     /// Gives up the backup under way. The one before it stays whole.
     @Override
     public void close() {
+        restores.close();
         synchronized (this) {
             closed = true;
             if (timer != null) timer.cancel(false);

@@ -18,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -25,12 +27,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import meridian.client.store.BackupShelf.Claim;
 import meridian.client.store.Manifest.Piece;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /// Gives a data folder the index of its bank's newest whole backup. Every byte is checked against a manifest that the
 /// bank signed, so a store can withhold a backup or offer an old one, and no more. It resumes after a crash.
@@ -46,6 +50,7 @@ final class BackupRestore {
     private final Path data;
     private final Path draft;
     private final Duration patience;
+    private final Predicate<Manifest> wanted;
     private final AtomicLong progressBytes = new AtomicLong();
 
     /// The files in which an earlier attempt may have left pieces.
@@ -54,23 +59,22 @@ final class BackupRestore {
     private final ExecutorService threads = Executors.newFixedThreadPool(
             FETCHERS + 1, Thread.ofPlatform().name("restore-", 1).daemon().factory());
 
-    private BackupRestore(BackupShelf shelf, Path data, Duration patience) {
+    /// @param patience how long to wait for a store that brings next to nothing
+    BackupRestore(BackupShelf shelf, Path data, Duration patience, Predicate<Manifest> wanted) {
+        this.wanted = wanted;
         this.shelf = shelf;
         this.data = data;
         this.patience = patience;
         draft = data.resolve("restoring");
     }
 
-    /// Leaves the index as it is if no backup can be had. The caller holds the folder's lock.
+    /// Returns the backup, or null if none can be had and the index is as it was. The caller holds the folder's lock.
     ///
-    /// @param patience how long to wait for a store that brings next to nothing
-    static void into(Path data, BackupShelf shelf, Duration patience) throws IOException {
-        new BackupRestore(shelf, data, patience).run();
-    }
-
-    private void run() throws IOException {
+    /// @param unwanted ends it with an exception
+    @Nullable
+    Manifest run(CompletableFuture<?> unwanted) throws IOException {
         long startNanos = System.nanoTime();
-        Manifest manifest = fetchWatched().orElse(null);
+        Manifest manifest = fetchWatched(unwanted).orElse(null);
         if (manifest != null) {
             Backups.install(draft, draft.resolve(RocksStore.INDEX), data);
             LastBackup.in(data).write(manifest);
@@ -84,11 +88,13 @@ final class BackupRestore {
                                     NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
         }
         Folders.delete(draft);
+        return manifest;
     }
 
     /// A call to a store may never return, so this thread makes none.
-    private Optional<Manifest> fetchWatched() {
+    private Optional<Manifest> fetchWatched(CompletableFuture<?> unwanted) throws IOException {
         Future<Optional<Manifest>> fetching = threads.submit(this::fetchNewest);
+        var _ = unwanted.thenRun(() -> fetching.cancel(true));
         try {
             do {
                 try {
@@ -100,8 +106,9 @@ final class BackupRestore {
             warn("the store is too slow");
         } catch (ExecutionException e) {
             warn(String.valueOf(e.getCause()));
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
+        } catch (InterruptedException | CancellationException e) {
+            if (e instanceof InterruptedException) Thread.currentThread().interrupt();
+            throw new IOException("the restore was cut short", e);
         } finally {
             threads.shutdownNow();
         }
@@ -127,7 +134,7 @@ final class BackupRestore {
     private Optional<Manifest> newestWithout(Set<Hash> spoilt) throws ObjectStoreException {
         int count = shelf.manifests().size();
         if (count == 0) return Optional.empty();
-        Optional<Manifest> newest = shelf.newestWhole(spoilt);
+        Optional<Manifest> newest = shelf.newestWhole(spoilt, wanted);
         if (newest.isEmpty())
             warn("none of " + count
                     + " is whole, signed with this payment key, and as new as the last restart ceremony");

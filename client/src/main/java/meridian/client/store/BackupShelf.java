@@ -149,8 +149,9 @@ final class BackupShelf {
         return inTurn(() -> namesIn(manifests, MANIFEST));
     }
 
-    /// The backup that reaches furthest among those that are trusted, and whose pieces are listed and not `spoilt`.
-    Optional<Manifest> newestWhole(Set<Hash> spoilt) throws ObjectStoreException {
+    /// The backup that reaches furthest among those that are trusted and `wanted`, and whose pieces are listed and not
+    /// `spoilt`.
+    Optional<Manifest> newestWhole(Set<Hash> spoilt, Predicate<Manifest> wanted) throws ObjectStoreException {
         return inTurn(() -> {
             Set<Hash> usable = pieces();
             usable.removeAll(spoilt);
@@ -159,6 +160,7 @@ final class BackupShelf {
                 Manifest.Signed signed = read(name);
                 if (signed == null
                         || !isTrusted(signed)
+                        || !wanted.test(signed.manifest())
                         || !usable.containsAll(signed.manifest().hashes())) continue;
                 if (best == null || signed.manifest().reach() > best.reach()) best = signed.manifest();
             }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.store.BackupShelf.Claim;
 import meridian.client.store.BackupShelf.Listed;
 import meridian.client.store.Manifest.Piece;
@@ -24,6 +25,9 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /// Makes one gateway's backups. RocksDB never changes a table file, so each backup stores only the new ones.
 /// One thread backs up, and any may read the progress.
@@ -83,12 +87,16 @@ final class BackupWriter {
             long takenMillis = shelf.nowMillis();
             IndexSummary summary = store.copyTo(copy).get();
             if (summary.isEmpty()) return false;
+            Files.createFile(copy.resolve(Manifest.WHOLE));
             var manifest = new Manifest(summary, shelf.owner().restartEpoch(), takenMillis, describe(copy));
             String name = upload(manifest, copy);
             last = manifest;
             LastBackup.in(data).write(manifest);
             shelf.sweep(name, listed -> isObsolete(listed, summary));
             return true;
+        } catch (DamagedIndexException e) {
+            store.condemn(e);
+            throw e;
         } finally {
             Folders.delete(copy);
         }
@@ -130,7 +138,20 @@ final class BackupWriter {
                 pace(length);
             }
         }
+        if (path.toString().endsWith(".sst")) requireSound(path);
         return hashes;
+    }
+
+    /// Or a backup of damage would take the place of the last sound one.
+    private static void requireSound(Path table) throws IOException {
+        try (var options = new Options();
+                var reader = new SstFileReader(options)) {
+            reader.open(table.toString());
+            reader.verifyChecksum();
+        } catch (RocksDBException e) {
+            if (IndexFolder.isDamage(e)) throw new DamagedIndexException(String.valueOf(e.getMessage()), e);
+            throw new IOException(e);
+        }
     }
 
     /// Returns the manifest's name once the shelf has all its pieces.
@@ -182,7 +203,7 @@ final class BackupWriter {
             if (new FileRange(file, piece.offset(), piece.size()).hash().equals(piece.hash())) {
                 throw new ObjectStoreException("a piece of " + piece.file() + " came back changed");
             }
-            throw new IOException(piece.file() + " has changed on the gateway's own disk");
+            throw new DamagedIndexException(piece.file() + " has changed on the gateway's own disk", null);
         }
     }
 

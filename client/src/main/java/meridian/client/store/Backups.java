@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
+import meridian.client.store.IndexAudit.UncheckableException;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.MalformedException;
 import meridian.transport.process.DraftFolder;
@@ -32,29 +34,45 @@ public final class Backups {
 
     /// Reads all of a backup, and says what it holds.
     ///
-    /// @throws StartupException if it is damaged or incomplete, or another ledger's or bank's
+    /// @throws StartupException if it is not known to be whole, or is another ledger's or bank's
     public static IndexSummary check(Path backup, Hash ledger, int bank) {
+        try {
+            return read(backup, ledger, bank);
+        } catch (UncheckableException e) {
+            throw new StartupException(
+                    "bad_backup",
+                    backup + " cannot be checked, so a gateway would rebuild its index: " + e.getMessage());
+        }
+    }
+
+    /// One that cannot be checked is safe to copy, since no gateway will use its index.
+    private static IndexSummary checkToCopy(Path backup, Hash ledger, int bank) {
+        try {
+            return read(backup, ledger, bank);
+        } catch (UncheckableException e) {
+            return e.summary();
+        }
+    }
+
+    private static IndexSummary read(Path backup, Hash ledger, int bank) {
         try (var resources = new RocksResources();
-                var database =
-                        RocksDB.openReadOnly(resources.options(), RocksLogs.checked(backup.resolve(RocksStore.INDEX)));
-                var ids = database.newIterator()) {
+                var database = RocksDB.openReadOnly(
+                        resources.options(), RocksLogs.checked(backup.resolve(RocksStore.INDEX)))) {
             IndexSummary summary = StoredIds.summaryOf(database);
             if (summary == null) throw damaged(backup, "its index is empty");
             RocksStore.requireOwner(summary, backup, ledger, bank);
             database.verifyChecksum();
-            long found = StoredIds.scan(ids, () -> true, (_, _) -> {});
-            if (found != summary.heldIds())
-                throw damaged(backup, "it has " + found + " of " + summary.heldIds() + " ids");
             new EvidenceFolder(backup.resolve(RocksStore.EVIDENCE)).read();
+            IndexAudit.readAll(database, summary);
             return summary;
-        } catch (IOException | RocksDBException | MalformedException e) {
+        } catch (IOException | RocksDBException | MalformedException | DamagedIndexException e) {
             throw damaged(backup, String.valueOf(e.getMessage()));
         }
     }
 
     /// Checks a backup, and puts its index in place of that of a stopped gateway. Evidence is added, never removed.
     public static IndexSummary restore(Path backup, Path data, Hash ledger, int bank) {
-        IndexSummary summary = check(backup, ledger, bank);
+        IndexSummary summary = checkToCopy(backup, ledger, bank);
         boolean isNew = !Files.exists(data.resolve(RocksStore.INDEX));
         try (var lock = FolderLock.acquire(data)) {
             // A gateway would otherwise take the folder for one that an earlier release has run on.
@@ -70,7 +88,7 @@ public final class Backups {
     public static IndexSummary export(Path snapshot, Path target, Hash ledger, int bank) throws IOException {
         try (var draft = DraftFolder.of(target)) {
             copy(snapshot, draft.path());
-            IndexSummary summary = check(draft.path(), ledger, bank);
+            IndexSummary summary = checkToCopy(draft.path(), ledger, bank);
             draft.publish();
             return summary;
         } finally {

@@ -38,6 +38,17 @@ final class HashLog {
         return count;
     }
 
+    /// The sum of all its hashes.
+    static long sum(RocksIterator records) throws RocksDBException {
+        long sum = 0;
+        for (records.seek(key(0)); records.isValid(); records.next()) {
+            for (var logged = ByteBuffer.wrap(records.value()).asLongBuffer(); logged.hasRemaining(); )
+                sum += logged.get();
+        }
+        records.status();
+        return sum;
+    }
+
     /// The hash of the last of the first `ids`, if a record ends with it.
     static OptionalLong lastOf(RocksIterator records, long ids) throws RocksDBException {
         records.seekForPrev(key(ids - 1));

@@ -85,16 +85,20 @@ final class IdTable implements AutoCloseable {
     }
 
     /// Opens the table in a folder, or makes an empty one for this ledger and bank.
+    ///
+    /// @throws DamagedIndexException or [IndexAudit.UncheckableException] unless it is known to be whole
     static IdTable open(RocksResources resources, Path folder, Hash ledger, int bank) throws RocksDBException {
         var stored = new StoredIds(resources, folder);
         try {
             IndexSummary summary = stored.summary();
             if (summary == null)
                 summary = new IndexSummary(ledger, bank, new SecureRandom().nextLong(), 0, Marker.START);
+            RocksStore.requireOwner(summary, folder, ledger, bank);
+            stored.requireWhole(summary);
             var table = new IdTable(stored, resources, folder, summary);
             table.renewFilterIfDue();
             return table;
-        } catch (RocksDBException | MalformedException e) {
+        } catch (RocksDBException | RuntimeException e) {
             stored.close();
             throw e;
         }
@@ -106,6 +110,11 @@ final class IdTable implements AutoCloseable {
 
     Sweeper sweeper() {
         return sweeper;
+    }
+
+    /// Fails every later use. Any thread may call it.
+    void condemn(DamagedIndexException found) {
+        damage = found;
     }
 
     /// How often RocksDB has been asked for an id.

@@ -53,7 +53,11 @@ public record IndexSummary(Hash ledger, int bank, long salt, long ids, Marker ma
 
     /// Whether it knows at least as much of the bank's chain.
     boolean covers(IndexSummary other) {
-        return marker.head().sequence() >= other.marker.head().sequence();
+        return chainLength() >= other.chainLength();
+    }
+
+    long chainLength() {
+        return marker.head().sequence();
     }
 
     static IndexSummary read(Reader in) {

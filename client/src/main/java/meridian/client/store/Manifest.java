@@ -24,6 +24,9 @@ import meridian.protocol.wire.Writer;
 record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<File> files) implements Signable {
     static final int PIECE_BYTES = 32 << 20;
 
+    /// An empty file in the backup of an index that was known to be whole.
+    static final String WHOLE = "whole";
+
     private static final int VERSION = 1;
     private static final int MAX_LISTED = ObjectStore.MAX_LISTED;
     private static final int MAX_NAME_BYTES = 200;
@@ -77,7 +80,12 @@ record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<F
 
     /// How far along the bank's chain its index is.
     long reach() {
-        return summary.marker().head().sequence();
+        return summary.chainLength();
+    }
+
+    /// False if [IndexAudit] would say that it cannot tell, which is worth knowing before a terabyte is fetched.
+    boolean canBeChecked() {
+        return summary.forgotten().ids() == 0 || files.stream().anyMatch(file -> file.name.equals(WHOLE));
     }
 
     long sizeBytes() {

@@ -9,8 +9,11 @@ import java.util.Set;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/// RocksDB never returns from opening a folder in which one flipped bit has made a record look like that of a recycled
-/// log. No log is recycled here, so such a record is damage. See `journal/bugs/index-never-opens.md`.
+/// Finds the damage to RocksDB's logs that it does not report itself.
+///
+/// It never returns from opening a folder in which one flipped bit has made a record look like that of a recycled log,
+/// and none is recycled here: see `journal/bugs/index-never-opens.md`. And it passes over zeros in its list of files,
+/// so that it would forget a table file and keep later ones.
 public final class RocksLogs {
     private static final int BLOCK_BYTES = 32 << 10;
     private static final int LENGTH_AT = 4;
@@ -25,27 +28,30 @@ public final class RocksLogs {
         if (!Files.isDirectory(folder)) return folder.toString();
         try (var logs = Files.newDirectoryStream(folder, "{MANIFEST-*,*.log}")) {
             for (Path log : logs) {
-                if (looksRecycled(log)) throw failure(Status.Code.Corruption, log + " has a record of the wrong type");
+                if (hasWrongType(log)) throw failure(Status.Code.Corruption, log + " has a record of the wrong type");
             }
         } catch (IOException e) {
-            throw failure(Status.Code.IOError, e.toString());
+            throw failure(Status.Code.IOError, "While reading: " + e);
         }
         return folder.toString();
     }
 
-    private static boolean looksRecycled(Path log) throws IOException {
+    private static boolean hasWrongType(Path log) throws IOException {
         var block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        boolean hasHole = false;
         try (var in = Files.newInputStream(log)) {
             for (int size; (size = in.readNBytes(block.array(), 0, BLOCK_BYTES)) > 0; ) {
                 for (int at = 0; at + HEADER_BYTES <= size; at += HEADER_BYTES + block.getChar(at + LENGTH_AT)) {
-                    if (RECYCLED_TYPES.contains(Byte.toUnsignedInt(block.get(at + TYPE_AT)))) return true;
+                    int type = Byte.toUnsignedInt(block.get(at + TYPE_AT));
+                    if (RECYCLED_TYPES.contains(type) || (hasHole && type != 0)) return true;
+                    hasHole = type == 0;
                 }
             }
         }
         return false;
     }
 
-    private static RocksDBException failure(Status.Code code, String message) {
+    static RocksDBException failure(Status.Code code, String message) {
         return new RocksDBException(message, new Status(code, Status.SubCode.None, message));
     }
 }

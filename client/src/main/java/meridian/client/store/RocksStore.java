@@ -17,12 +17,10 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Roster;
-import meridian.protocol.wire.MalformedException;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /// A gateway's store in a data folder. All writing happens on another thread, which nobody waits for.
 public final class RocksStore implements GatewayStore, AutoCloseable {
@@ -55,11 +53,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @FunctionalInterface
-    interface Work {
+    private interface Work {
         void run() throws RocksDBException, IOException;
     }
 
-    private final RocksResources resources;
+    private final IndexFolder indexFolder;
     private final Path folder;
     private final FolderLock lock;
     private final EvidenceFolder evidenceFolder;
@@ -83,9 +81,15 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Null while the index is being cleared.
     private volatile @Nullable IdTable readable;
 
-    private RocksStore(RocksResources resources, Path folder, FolderLock lock, List<byte[]> evidence, IdTable table)
+    private RocksStore(
+            RocksResources resources,
+            Path folder,
+            FolderLock lock,
+            List<byte[]> evidence,
+            IndexFolder indexFolder,
+            IdTable table)
             throws IOException {
-        this.resources = resources;
+        this.indexFolder = indexFolder;
         this.folder = folder;
         this.lock = lock;
         this.evidenceFolder = new EvidenceFolder(folder.resolve(EVIDENCE));
@@ -103,36 +107,30 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         return Files.exists(folder.resolve(INDEX));
     }
 
-    /// Opens or creates the store. An index that cannot be read is dropped, to be rebuilt from the ledger.
+    /// Opens or creates the store. An index that is not known to be whole is dropped, to be rebuilt from the ledger.
     ///
     /// @throws StartupException if the folder is in use, unusable, or another ledger's or bank's
     public static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank) {
-        return open(resources, folder, ledger, bank, () -> {});
+        return open(resources, folder, ledger, bank, IndexFolder.Refill.NONE);
     }
 
-    /// @param refill may put an index in the folder, and runs only if that has none with anything in it
-    static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank, Work refill) {
+    /// @param refill is asked whenever the folder has no whole index with anything in it
+    static RocksStore open(RocksResources resources, Path folder, Hash ledger, int bank, IndexFolder.Refill refill) {
         FolderLock lock = FolderLock.acquire(folder);
         // An index with no mark beside it is taken for an earlier release's.
-        boolean isNew = !hasIndex(folder);
-        if (isNew) lock.upgraded();
+        if (!hasIndex(folder)) lock.upgraded();
         try {
-            if (isNew) refill.run();
-            IdTable table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
-            if (!isNew && table.summary().isEmpty()) {
-                table.close();
-                refill.run();
-                table = openOrReplace(resources, folder.resolve(INDEX), ledger, bank);
-            }
+            var indexFolder = new IndexFolder(resources, folder, ledger, bank, refill);
+            IdTable table = indexFolder.open();
             try {
-                requireOwner(table.summary(), folder, ledger, bank);
                 List<byte[]> evidence = new EvidenceFolder(folder.resolve(EVIDENCE)).read();
-                return new RocksStore(resources, folder, lock, evidence, table);
-            } catch (IOException | StartupException e) {
+                indexFolder.reached(table.summary());
+                return new RocksStore(resources, folder, lock, evidence, indexFolder, table);
+            } catch (IOException | RuntimeException e) {
                 table.close();
                 throw e;
             }
-        } catch (IOException | RocksDBException | StartupException e) {
+        } catch (IOException | RocksDBException | RuntimeException e) {
             lock.close();
             if (e instanceof StartupException named) throw named;
             throw new StartupException("bad_data_folder", "cannot use " + folder + ": " + e);
@@ -158,27 +156,6 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             throw new StartupException("wrong_genesis", folder + " belongs to the ledger " + summary.ledger());
         }
         if (summary.bank() != bank) throw new StartupException("wrong_bank", folder + " belongs to another bank");
-    }
-
-    private static IdTable openOrReplace(RocksResources resources, Path index, Hash ledger, int bank)
-            throws RocksDBException, IOException {
-        try {
-            return IdTable.open(resources, index, ledger, bank);
-        } catch (RocksDBException | MalformedException e) {
-            if (e instanceof RocksDBException rocks && !isDamage(rocks)) throw rocks;
-            LOG.log(Level.WARNING, index + " is damaged, and will be rebuilt from the ledger: " + e.getMessage());
-            Folders.delete(index);
-            return IdTable.open(resources, index, ledger, bank);
-        }
-    }
-
-    /// A full disk or too many open files are not damage, and dropping the index would not help. A bad sector is.
-    static boolean isDamage(RocksDBException e) {
-        Status status = e.getStatus();
-        return status == null
-                || status.getCode() != Status.Code.IOError
-                || String.valueOf(e.getMessage()).contains("No such file")
-                || String.valueOf(e.getMessage()).contains("Input/output error");
     }
 
     @Override
@@ -246,13 +223,29 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
-    public synchronized CompletableFuture<Void> clear() {
+    public CompletableFuture<Void> clear() {
+        return replace(false).thenApply(_ -> null);
+    }
+
+    @Override
+    public CompletableFuture<Marker> repair() {
+        return replace(true);
+    }
+
+    private synchronized CompletableFuture<Marker> replace(boolean mayRestore) {
         readable = null;
         clearsToDo++;
-        var cleared = new CompletableFuture<Void>();
-        later(cleared, this::replaceTable);
+        var replaced = new CompletableFuture<Void>();
+        var reach = new AtomicReference<Marker>();
+        later(replaced, () -> reach.set(replaceTable(mayRestore)));
         gathering = null;
-        return cleared;
+        return replaced.thenApply(_ -> reach.get());
+    }
+
+    /// Something other than a lookup has found the index damaged. Its next use fails.
+    void condemn(DamagedIndexException found) {
+        IdTable current = readable;
+        if (current != null) current.condemn(found);
     }
 
     /// Copies the store, as of now, into a folder that must not exist. Writing pauses for one flush, and for the
@@ -340,7 +333,8 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             work.run();
             done.complete(null);
         } catch (RocksDBException e) {
-            done.completeExceptionally(isDamage(e) ? new DamagedIndexException(String.valueOf(e.getMessage()), e) : e);
+            done.completeExceptionally(
+                    IndexFolder.isDamage(e) ? new DamagedIndexException(String.valueOf(e.getMessage()), e) : e);
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             done.completeExceptionally(e);
         }
@@ -359,25 +353,26 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     /// A failure here is never reported as damage, since the gateway would clear again at once and for ever.
-    private void replaceTable() throws IOException {
+    private Marker replaceTable(boolean mayRestore) throws IOException {
         table.close();
         if (!Files.exists(EarlyFile.in(folder))) throw new IOException(folder + " has lost more than its index");
-        Folders.delete(folder.resolve(INDEX));
         try {
-            table = IdTable.open(resources, folder.resolve(INDEX), atStart.ledger(), atStart.bank());
+            table = mayRestore ? indexFolder.openAnother() : indexFolder.openEmpty();
         } catch (RocksDBException e) {
             throw new IOException("cannot make a new index in " + folder, e);
         }
         synchronized (this) {
             if (--clearsToDo == 0) readable = table;
         }
+        return table.summary().marker();
     }
 
     private void flush() {
         isFlushPlanned = false;
         try {
             table.flush();
-        } catch (RocksDBException | RuntimeException e) {
+            indexFolder.reached(table.summary());
+        } catch (IOException | RocksDBException | RuntimeException e) {
             LOG.log(Level.WARNING, "cannot flush the index in " + folder + ": " + e.getMessage());
         }
     }

@@ -25,13 +25,13 @@ import org.rocksdb.RocksDBException;
 ///
 /// The file is words in the machine's byte order: the version, the number of the index's first ids that it is sure to
 /// hold, the salted hash of the last of those, whether it is sparing, how many were forgotten before it was
-/// built, the filter, and a CRC-32C of all that.
+/// built, the index's floor, the filter, and a CRC-32C of all that.
 final class SavedFilter {
     static final String NAME = "id-filter";
 
     private static final System.Logger LOG = System.getLogger(SavedFilter.class.getName());
-    private static final long VERSION = 1;
-    private static final int HEADER_BYTES = 5 * Long.BYTES;
+    private static final long VERSION = 2;
+    private static final int HEADER_BYTES = 6 * Long.BYTES;
 
     /// Each piece is synced, since one large sync would stall others on the same disk.
     private static final int PIECE_BYTES = 1 << 20;
@@ -71,13 +71,14 @@ final class SavedFilter {
         ids = storedIds;
         Path draft = DurableFiles.draftOf(file);
         try (var out = FileChannel.open(draft, CREATE, TRUNCATE_EXISTING, WRITE)) {
+            long floorMs = stored.sweeper().forgotten().floorMs();
             // No crash may take the index back behind what the file claims.
             stored.awaitDurable();
             long lastHash = stored.lastHashOf(storedIds).orElseThrow(() -> new IOException("the log has a gap"));
             var checksum = new CRC32C();
             ByteBuffer piece = newPiece();
             piece.putLong(VERSION).putLong(storedIds).putLong(lastHash).putLong(filter.isSparing() ? 1 : 0);
-            append(out, piece.putLong(leftOut).flip(), checksum);
+            append(out, piece.putLong(leftOut).putLong(floorMs).flip(), checksum);
             MemorySegment bits = filter.bits();
             for (long at = 0; at < bits.byteSize(); at += PIECE_BYTES) {
                 if (!wanted.getAsBoolean()) return;
@@ -109,6 +110,7 @@ final class SavedFilter {
             require(stored.lastHashOf(held).equals(OptionalLong.of(piece.getLong())), "it is of other ids");
             boolean isSparing = piece.getLong() != 0;
             long leftOut = piece.getLong();
+            require(piece.getLong() <= stored.sweeper().floorMs(), "it may lack ids that this index has not forgotten");
             var filter = new IdFilter(memory.take(count, null), isSparing);
             try {
                 MemorySegment bits = filter.bits();

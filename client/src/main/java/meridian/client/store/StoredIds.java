@@ -1,5 +1,6 @@
 package meridian.client.store;
 
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.OptionalLong;
@@ -21,11 +22,12 @@ import org.rocksdb.WriteOptions;
 
 /// The part of an index that RocksDB holds. Any thread may read, and one at a time may write.
 ///
-/// A long run skips the write-ahead log and gets a table file at once. A short one is only logged, since a file costs
-/// three syncs, a merge and an upload. The marker is in the same write as its ids, and writes become durable in order,
-/// so whatever survives a crash is a complete index of a shorter chain.
+/// Each run gets a table file, which also has the summary that counts it. Those become durable in order, so whatever
+/// survives a crash is a complete index of a shorter chain. There is no write-ahead log, whose summary could outlive
+/// the files before it: see [IndexAudit].
 final class StoredIds implements AutoCloseable {
-    static final int IDS_WORTH_A_FILE = 1024;
+
+    private static final System.Logger LOG = System.getLogger(StoredIds.class.getName());
 
     @FunctionalInterface
     interface IdSink {
@@ -39,8 +41,6 @@ final class StoredIds implements AutoCloseable {
     private final Sweeper sweeper;
     private final AtomicLong writes = new AtomicLong();
     private final LongAdder lookups = new LongAdder();
-
-    private volatile boolean isLastUnlogged;
 
     StoredIds(RocksResources resources, Path folder) throws RocksDBException {
         database = RocksDB.open(resources.options(), RocksLogs.checked(folder));
@@ -75,6 +75,21 @@ final class StoredIds implements AutoCloseable {
         return summaryOf(database);
     }
 
+    /// Reads it all, unless this release wrote it last. See [IndexAudit#readAll] for what it throws.
+    void requireWhole(IndexSummary summary) throws RocksDBException {
+        if (IndexAudit.isVouchedFor(database)) return;
+        LOG.log(
+                Level.INFO,
+                "checking the " + summary.heldIds() + " ids that an earlier release left in " + database.getName());
+        IndexAudit.readAll(database, summary);
+        try (var batch = new WriteBatch();
+                var how = new WriteOptions().setDisableWAL(true)) {
+            IndexAudit.putVouched(batch, summary);
+            database.write(how, batch);
+        }
+        awaitDurable();
+    }
+
     /// How many writes have ended. A read that begins later sees them.
     long writes() {
         return writes.get();
@@ -95,25 +110,21 @@ final class StoredIds implements AutoCloseable {
         return database.get(readOptions, key);
     }
 
-    /// Adds the ids and the summary that counts them, and starts to make them durable. A long run also leaves the next
-    /// an empty write buffer, where each of its ids goes at the end.
+    /// Adds the ids and the summary that counts them, and starts to make them durable. That also leaves the next run an
+    /// empty write buffer, where each of its ids goes at the end.
     void write(RecentIds ids, IndexSummary summary, IdRecords records) throws RocksDBException {
-        boolean isLogged = ids.count() < IDS_WORTH_A_FILE;
-        // Or a crash could keep this run and lose the one before it.
-        if (isLogged && isLastUnlogged) awaitDurable();
-        isLastUnlogged = !isLogged;
         try (var batch = new WriteBatch(48 * ids.count());
-                var how = new WriteOptions().setDisableWAL(!isLogged).setSync(isLogged);
+                var how = new WriteOptions().setDisableWAL(true);
                 var soon = new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
             var forgotten = sweeper.sweep(batch, ids);
             for (int number : ids.sorted()) {
                 batch.put(records.key(ids.high(number), ids.low(number)), records.record(ids, number));
             }
             HashLog.append(batch, ids.idsBefore(), ids.hashesFrom(0));
-            batch.put(IndexSummary.KEY, summary.with(forgotten).encoded());
+            IndexAudit.putVouched(batch, summary.with(forgotten));
             database.write(how, batch);
             writes.incrementAndGet();
-            if (!isLogged) database.flush(soon);
+            database.flush(soon);
         }
     }
 

@@ -22,8 +22,12 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedEntry.Event;
+import meridian.transport.Harms;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 class DayIndexTest {
@@ -71,7 +75,8 @@ class DayIndexTest {
 
     /// A copy of the files of an open index is what a killed process leaves.
     @Test
-    void aCrashLosesEntriesAndTotalsTogether(@TempDir Path dir, @TempDir Path crashed) throws Exception {
+    void aCrashLosesEntriesAndTotalsTogether(@TempDir Path dir, @TempDir Path scratch) throws Exception {
+        Path crashed = Files.createDirectory(scratch.resolve(dir.getFileName()));
         var saved = credit(1, ALICE, 1);
         var lost = credit(2, ALICE, 2);
         try (var index = new DayIndex(dir)) {
@@ -127,6 +132,39 @@ class DayIndexTest {
             }
         }
         assertEquals(3, furthest);
+    }
+
+    /// The last page closes more days than are kept, as after a long stop.
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void noHarmToAnyFileChangesADaysEntriesOrTotals(long seed, @TempDir Path dir) throws Exception {
+        Path ours = dir.resolve("ours");
+        for (Path folder : List.of(ours, dir.resolve("foreign"))) {
+            try (var index = new DayIndex(folder)) {
+                index.begin(1, 1);
+                index.add(page(1, credit(1, ALICE, folder.equals(ours) ? 1 : 9)));
+                index.keep(new Totals(99, 1));
+                if (folder.equals(ours)) Harms.copy(ours, dir.resolve("older"));
+                index.add(page(5, end(2, 1), end(3, 2), end(4, 3), end(5, 4)));
+            }
+        }
+        new Harms(seed, ours, List.of(dir.resolve("older"), dir.resolve("foreign")))
+                .checkEach(dir.resolve("scratch"), harmed -> {
+                    try (var index = new DayIndex(harmed)) {
+                        if (index.openDay() == 0) return;
+                        if (index.openDay() == 1) index.add(page(2, end(2, 1)));
+                        if (index.hasEntriesOf(1)) assertEquals(List.of(credit(1, ALICE, 1)), entries(index, ALICE, 1));
+                        assertEquals(
+                                BigInteger.ONE,
+                                requireNonNull(index.closed(1))
+                                        .positions(0)
+                                        .total()
+                                        .net());
+                    } catch (RocksDBException _) {
+                        // Noticed, so the index is begun anew.
+                    }
+                });
     }
 
     /// One from the beginning, and then one each for the totals and the entries.

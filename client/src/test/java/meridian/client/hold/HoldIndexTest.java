@@ -11,8 +11,11 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.FeedEntry.Event;
+import meridian.transport.Harms;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 class HoldIndexTest {
@@ -21,13 +24,7 @@ class HoldIndexTest {
     @Test
     void aHeightCountsAsReadOnlyWithItsEntriesWhereverTheListOfFilesIsCut(@TempDir Path dir, @TempDir Path scratch)
             throws Exception {
-        for (int height = 1; height <= HOLDS; height++) {
-            try (var index = new HoldIndex(dir)) {
-                Heights read = index.heightsRead(0);
-                read.add(height, height);
-                index.add(0, List.of(placed(height)), read);
-            }
-        }
+        for (int height = 1; height <= HOLDS; height++) add(dir, height, List.of(placed(height)));
         int found = 0;
         for (Path copy : CutManifests.of(dir, scratch)) {
             try (var index = new HoldIndex(copy)) {
@@ -41,6 +38,36 @@ class HoldIndexTest {
             }
         }
         assertTrue(found >= HOLDS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void noHarmToAnyFileHidesAHoldAtAHeightThatCountsAsRead(long seed, @TempDir Path dir) throws Exception {
+        Path ours = dir.resolve("ours");
+        for (int height = 1; height <= HOLDS; height++) {
+            if (height == HOLDS) Harms.copy(ours, dir.resolve("older"));
+            add(ours, height, List.of(placed(height)));
+            add(dir.resolve("foreign"), height, List.of());
+        }
+        new Harms(seed, ours, List.of(dir.resolve("older"), dir.resolve("foreign")))
+                .checkEach(dir.resolve("scratch"), harmed -> {
+                    try (var index = new HoldIndex(harmed)) {
+                        for (int height = 1; height <= HOLDS; height++) {
+                            boolean isRead = index.heightsRead(0).highestMissing(height) < height;
+                            assertEquals(isRead, index.find(0, 0, new UUID(0, height), HOLDS) != null);
+                        }
+                    } catch (RocksDBException _) {
+                        // Noticed, so the index is begun anew.
+                    }
+                });
+    }
+
+    private static void add(Path folder, int height, List<FeedEntry> entries) throws RocksDBException {
+        try (var index = new HoldIndex(folder)) {
+            Heights read = index.heightsRead(0);
+            read.add(height, height);
+            index.add(0, entries, read);
+        }
     }
 
     private static FeedEntry placed(long height) {

@@ -16,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
@@ -65,7 +67,7 @@ class AutomaticBackupsTest {
         }
 
         Life(BackupShelf shelf, Path data, Duration patience) {
-            store = RocksStore.open(resources, data, LEDGER, BANK, () -> BackupRestore.into(data, shelf, patience));
+            store = RocksStore.open(resources, data, LEDGER, BANK, new Restores(data, shelf, patience));
             writer = new BackupWriter(shelf, store, data);
         }
 
@@ -384,6 +386,39 @@ class AutomaticBackupsTest {
             assertEquals(2, backups.status().height());
         }
         assertEquals(2, restoredBatches());
+    }
+
+    @Test
+    void damageThatShowsLaterIsNotBackedUpAndTheLastBackupTakesItsPlace() throws Exception {
+        Path data = folder.resolve("data");
+        try (var life = new Life(shelf(honest), data, PATIENCE)) {
+            life.backUp(1, 4);
+            fill(life.store, 5, 6);
+            life.store.snapshot().join();
+            Path newest = Folders.list(data.resolve("index")).stream()
+                    .filter(file -> file.toString().endsWith(".sst"))
+                    .toList()
+                    .getLast();
+            byte[] bytes = Files.readAllBytes(newest);
+            bytes[100] ^= 1;
+            Files.write(newest, bytes, StandardOpenOption.WRITE);
+
+            assertThrows(DamagedIndexException.class, life.writer::backUp);
+            assertThrows(DamagedIndexException.class, () -> assertKnown(life.store, BATCH));
+            assertEquals(4, life.store.repair().join().head().sequence());
+            for (long id = BATCH; id < 5 * BATCH; id++) assertKnown(life.store, id);
+            life.backUp(5, 6);
+        }
+        assertEquals(6, restoredBatches());
+    }
+
+    @Test
+    void aBackupAfterWhichDamageKeepsShowingGivesWayToTheLedger() throws Exception {
+        try (var life = new Life(shelf(honest))) {
+            life.backUp(1, 4);
+            for (long batches : new long[] {4, 4, 0})
+                assertEquals(batches, life.store.repair().join().head().sequence());
+        }
     }
 
     private AutomaticBackups backupsOf(Path data, Duration interval) {

@@ -20,7 +20,7 @@ public final class CutManifests {
         byte[] whole = Files.readAllBytes(database.resolve(manifest));
         var copies = new ArrayList<Path>();
         for (int length = whole.length; length > 0; length -= STEP_BYTES) {
-            Path copy = Files.createDirectory(scratch.resolve("cut-" + length));
+            Path copy = Files.createDirectories(scratch.resolve("cut-" + length).resolve(database.getFileName()));
             try (DirectoryStream<Path> files = Files.newDirectoryStream(database)) {
                 for (Path file : files) Files.copy(file, copy.resolve(file.getFileName()));
             }

@@ -16,6 +16,8 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /// Ages an index with random ids that nobody paid. They are written as sorted runs of three sizes, much as merging
 /// would have left them, which takes minutes where paying would take hours.
@@ -31,6 +33,8 @@ final class MadeUpHistory {
             throws RocksDBException, InterruptedException, ExecutionException {
         try (var database = RocksDB.open(resources.options(), index.toString());
                 var threads = Executors.newFixedThreadPool(3);
+                var last = new WriteBatch();
+                var unlogged = new WriteOptions().setDisableWAL(true);
                 var moving = new IngestExternalFileOptions().setMoveFiles(true);
                 var waiting = new FlushOptions().setWaitForFlush(true)) {
             IndexSummary stored = StoredIds.summaryOf(database);
@@ -43,7 +47,8 @@ final class MadeUpHistory {
                 total += run.ids;
             }
             for (Future<String> file : files) database.ingestExternalFile(List.of(file.get()), moving);
-            database.put(IndexSummary.KEY, summary.with(total, summary.marker()).encoded());
+            IndexAudit.putVouched(last, summary.with(total, summary.marker()));
+            database.write(unlogged, last);
             database.flush(waiting);
         }
     }

@@ -17,6 +17,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import meridian.client.core.port.IdHash;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Outcome;
+import meridian.transport.Harms;
 import meridian.transport.process.StartupException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -181,7 +183,7 @@ class RocksStoreTest {
     }
 
     @Test
-    void shortRunsMakeNoFilesAndOutliveACrashOnlyWithAllBeforeThem() throws IOException, RocksDBException {
+    void noRunIsLoggedAndEachOutlivesACrashOnlyWithAllBeforeIt() throws IOException, RocksDBException {
         Path index = Files.createDirectories(data.resolve(RocksStore.INDEX));
         Path image = Files.createDirectories(folder.resolve("image"));
         var records = new IdRecords(0);
@@ -192,8 +194,10 @@ class RocksStoreTest {
                 for (int i = 0; i < length; i++, ids++) run.add(IdHash.of(0, 0, ids), 0, ids, 0, 0, 1);
                 stored.write(run, new IndexSummary(LEDGER, BANK, 0, ids, marker(ids, 1)), records);
             }
-            for (Path file : Folders.list(index)) Files.copy(file, image.resolve(file.getFileName()));
-            assertEquals(1, countTableFiles());
+            for (File log : requireNonNull(index.toFile().listFiles((_, name) -> name.endsWith(".log"))))
+                assertEquals(0, log.length());
+            stored.awaitDurable();
+            Harms.copy(index, image);
         }
         try (var stored = new StoredIds(resources, image)) {
             assertEquals(ids, requireNonNull(stored.summary()).ids());

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import meridian.client.StampedIds;
 import meridian.client.core.port.GatewayStore.Addition;
 import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.operation.Outcome;
+import meridian.transport.Harms;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -107,6 +109,25 @@ class SweeperTest {
 
             assertHolds(table, batches, next);
             assertTrue(requireNonNull(table.filter()).bits().byteSize() < (long) batches * BATCH);
+        }
+    }
+
+    @Test
+    void aFilterThatWasSavedUnderAHigherFloorIsNotUsed(@TempDir Path older) throws Exception {
+        try (var table = open(index)) {
+            write(table, 0, 35);
+            write(table, 35, 40);
+            Harms.copy(backup.resolve("index"), older);
+            table.sweeper().raiseFloor(timeOf(30), HORIZON);
+            table.write(List.of(new Addition(SampleIds.marker(40, 40), new byte[0], new byte[0], 0, true)));
+        }
+        Files.deleteIfExists(index.resolve(SavedFilter.NAME));
+        try (var table = open(index)) {
+            awaitFilter(table);
+        }
+        Files.copy(index.resolve(SavedFilter.NAME), older.resolve(SavedFilter.NAME));
+        try (var table = open(older)) {
+            assertHolds(table, 0, 40);
         }
     }
 

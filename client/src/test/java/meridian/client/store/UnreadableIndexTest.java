@@ -10,8 +10,13 @@ import org.rocksdb.Status;
 class UnreadableIndexTest {
     @Test
     void aBadSectorIsDamageAndAFullDiskIsNot() {
-        assertTrue(RocksStore.isDamage(ioError("While pread offset 0 len 53: index/000009.sst: Input/output error")));
-        assertFalse(RocksStore.isDamage(ioError("While appending to file: index/LOG: No space left on device")));
+        assertTrue(IndexFolder.isDamage(ioError("While pread offset 0 len 53: index/000009.sst: Input/output error")));
+        assertFalse(IndexFolder.isDamage(ioError("While appending to file: index/LOG: No space left on device")));
+    }
+
+    @Test
+    void aFailedSyncIsNoDamage() {
+        assertFalse(IndexFolder.isDamage(ioError("While fdatasync: ready/index/000009.sst: Input/output error")));
     }
 
     private static RocksDBException ioError(String message) {

@@ -67,7 +67,7 @@ final class SimIndex implements GatewayStore {
         early = new SimEarlyStore();
     }
 
-    /// Makes every lookup fail until the index is cleared.
+    /// Makes every lookup fail until the index is replaced.
     void damage() {
         damaged = true;
     }
@@ -113,12 +113,22 @@ final class SimIndex implements GatewayStore {
 
     @Override
     public CompletableFuture<Void> clear() {
-        return write(() -> {
-            additions.clear();
-            rows.clear();
-            damaged = false;
-            floorMs = 0;
-        });
+        return write(() -> keepOnly(0));
+    }
+
+    /// Its backup has the first half of the chain.
+    @Override
+    public CompletableFuture<Marker> repair() {
+        return write(() -> keepOnly(additions.size() / 2)).thenApply(_ -> marker());
+    }
+
+    private void keepOnly(int batches) {
+        List<Addition> kept = List.copyOf(additions.subList(0, batches));
+        additions.clear();
+        rows.clear();
+        damaged = false;
+        floorMs = 0;
+        kept.forEach(this::apply);
     }
 
     @Override

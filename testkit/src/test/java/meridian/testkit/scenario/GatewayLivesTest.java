@@ -84,6 +84,17 @@ class GatewayLivesTest {
     }
 
     @Test
+    void theQuestionThatMeetsTheDamageDoesNotHearThatAPaidIdIsUnused() {
+        Payment payment = consortium.awaitCertificate(alice.pay(bob, 10));
+        consortium.runFor(ofSeconds(1));
+        bank.gateway().damageIndex();
+
+        var used = bank.gateway().core().usedAmong(List.of(payment.operation().id()), 0, ofSeconds(5));
+        consortium.await("the answer", used::isDone);
+        assertTrue(used.join().get(0));
+    }
+
+    @Test
     void aBatchOfAnEarlierLifeThatArrivesLateIsVoid() {
         var held = consortium
                 .network()

@@ -42,12 +42,11 @@ public interface GatewayStore {
     default void expect(long[] ids, int count) {}
 
     /// Adds the next batch of the chain. An id that is already there keeps its first record. Additions complete in
-    /// order, and fail with [DamagedIndexException] if clearing the index would help.
+    /// order, and fail with [DamagedIndexException] if a [#repair] would help.
     CompletableFuture<Void> add(Addition addition);
 
-    /// [#find] may miss an id that is [stamped][meridian.client.StampedIds] before this time. It falls only by a crash
-    /// or
-    /// a [#clear], and then all that is not behind it is held again or yet to be added.
+    /// [#find] may miss an id that is [stamped][meridian.client.StampedIds] before this time. It falls only by a
+    /// crash, a [#clear] or a [#repair], and then all that is not behind it is held again or yet to be added.
     long floorMs();
 
     /// Lets the index drop, in its own time, what is stamped earlier.
@@ -57,6 +56,10 @@ public interface GatewayStore {
 
     /// Forgets every id, after the additions made so far and before any later one.
     CompletableFuture<Void> clear();
+
+    /// Puts the newest sound backup in the place of a damaged index, or else an empty one, and says how far that
+    /// reaches. Nothing may be added meanwhile.
+    CompletableFuture<Marker> repair();
 
     /// All that [#keepEvidence] stored, in this or an earlier life.
     List<byte[]> evidence();
@@ -96,7 +99,7 @@ public interface GatewayStore {
     /// @param kind null if release 1.0.0 indexed it
     record Entry(Outcome outcome, @Nullable Kind kind, long height, int index, boolean sameFields) {}
 
-    /// The index is unreadable, and must be rebuilt from the ledger.
+    /// The index is unreadable, and must be [repaired][#repair].
     final class DamagedIndexException extends RuntimeException {
         public DamagedIndexException(String message, @Nullable Throwable cause) {
             super(message, cause);

@@ -250,7 +250,7 @@ public final class Reads implements Guests.Lookups {
         var used = new BitSet();
         for (int i = 0; i < ids.size(); i++) used.set(i, tenure.knows(ids.get(i)));
         // An index that has just failed knows nothing.
-        return whileLive(() -> completedFuture(used));
+        return whileLive(() -> tenure.trustsIndex() ? completedFuture(used) : later("the index is being repaired"));
     }
 
     public CompletableFuture<Integer> blockVersion(long height, long deadlineNanos) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore;
 import meridian.client.core.port.GatewayStore.Marker;
@@ -61,7 +62,7 @@ public final class BankChain {
     private final ChainPages pages;
     private final Listener listener;
     private final Backoff failures = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
-    private Marker marker;
+    private Marker marker = Marker.START;
     private @Nullable Certificate<Commit> voucher;
     private long knownLength;
     private long indexedNanos;
@@ -75,6 +76,11 @@ public final class BankChain {
     private long nextPullNanos;
     private int generation;
     private boolean isClearing;
+
+    /// Nothing is added meanwhile, since it is not known where the index will end.
+    private boolean isRepairing;
+
+    private long restartHeight;
     /// The last height that a restart ceremony kept, until a certificate from there on has vouched for this chain.
     private long doubtedBelow;
 
@@ -86,8 +92,8 @@ public final class BankChain {
         this.loop = environment.loop();
         this.pages = new ChainPages(environment, queries);
         this.listener = listener;
-        marker = environment.store().marker();
-        doubtedBelow = length() == 0 ? 0 : restartHeight;
+        this.restartHeight = restartHeight;
+        resumeAt(environment.store().marker());
         nextPullNanos = loop.nanoTime();
     }
 
@@ -143,7 +149,7 @@ public final class BankChain {
 
     /// Whether answers may rest on the index.
     boolean isTrusted() {
-        return !isDoubted() && !isClearing;
+        return !isDoubted() && !isClearing && !isRepairing;
     }
 
     /// The height of the last batch that this process has had indexed. The index has all of every lower height.
@@ -174,7 +180,7 @@ public final class BankChain {
         unindexedOperations += weight;
         var addition = new GatewayStore.Addition(
                 marker, link.batch().operations(), link.outcomes().codes().array(), result.firstIndex(), own);
-        whenStored(environment.store().add(addition), () -> {
+        whenStored(environment.store().add(addition), _ -> {
             unindexedOperations -= weight;
             indexedNanos = loop.nanoTime();
             indexedHeight = result.height();
@@ -185,6 +191,27 @@ public final class BankChain {
 
     /// Forgets everything, to index it again from the ledger.
     void clear() {
+        forget();
+        isClearing = true;
+        whenStored(environment.store().clear(), _ -> isClearing = false);
+    }
+
+    /// Goes on from what the store can put in the place of its damaged index.
+    void repair() {
+        forget();
+        isRepairing = true;
+        whenStored(environment.store().repair(), reach -> {
+            isRepairing = false;
+            resumeAt(reach);
+        });
+    }
+
+    private void resumeAt(Marker stored) {
+        marker = stored;
+        doubtedBelow = length() == 0 ? 0 : restartHeight;
+    }
+
+    private void forget() {
         generation++;
 
         pages.forget();
@@ -197,13 +224,14 @@ public final class BankChain {
         unindexedOperations = 0;
         doubtedBelow = 0;
         indexedHeight = 0;
-        isClearing = true;
-        whenStored(environment.store().clear(), () -> isClearing = false);
+        isClearing = false;
+        isRepairing = false;
     }
 
     /// A restart ceremony has ended an epoch at this height. What was read from disk may be from before it or after.
     void restarted(long lastHeight) {
         restarts++;
+        restartHeight = lastHeight;
         pages.forget();
         boolean isVoid = voucher != null && marker.height() > lastHeight;
         voucher = null;
@@ -228,7 +256,7 @@ public final class BankChain {
     /// Compares with the bank's state in a certified block.
     public void saw(BankState state, Anchor anchor) {
         long sequence = state.head().sequence();
-        if (anchor.commit().height() < marker.height()) return;
+        if (isRepairing || anchor.commit().height() < marker.height()) return;
         boolean shorter = sequence < length();
         if (shorter || (sequence == length() && !state.lastResult().equals(marker.result()))) {
             listener.diverged(voucher, anchor.certificate());
@@ -268,7 +296,7 @@ public final class BankChain {
 
     /// Each pull is a search of a node's log, so one that fails is not repeated at once.
     private boolean mayPull() {
-        return !pulling && loop.nanoTime() - nextPullNanos >= 0;
+        return !pulling && !isRepairing && loop.nanoTime() - nextPullNanos >= 0;
     }
 
     private Nodes.Route route() {
@@ -285,7 +313,7 @@ public final class BankChain {
             pulling = false;
             if (page == null && length() < knownLength && headsSeen - headsBefore >= HEADS_OF_A_LIVE_LEDGER)
                 pages.waitedInVain(loop.nanoTime() - askedNanos);
-            if (page != null && restarts == restartsBefore) take(page);
+            if (page != null && restarts == restartsBefore && !isRepairing) take(page);
             else nextPullNanos = loop.nanoTime() + failures.failed();
         }));
     }
@@ -305,11 +333,11 @@ public final class BankChain {
         catchUp();
     }
 
-    private void whenStored(CompletableFuture<Void> write, Runnable then) {
+    private <T> void whenStored(CompletableFuture<T> write, Consumer<T> then) {
         int current = generation;
-        var _ = write.whenComplete((_, failure) -> loop.post(() -> {
+        var _ = write.whenComplete((result, failure) -> loop.post(() -> {
             if (generation != current) return;
-            if (failure == null) then.run();
+            if (failure == null) then.accept(result);
             else listener.indexFailed(failure);
         }));
     }

@@ -404,18 +404,20 @@ public final class Tenure implements BankChain.Listener {
     public void diverged(@Nullable Certificate<Commit> ours, Certificate<Commit> theirs) {
         if (!isLive()) return;
         if (ours != null && certificates.epochs().isValid(ours)) listener.forked(ours, theirs);
-        else indexFailed(new DamagedIndexException("it holds a chain that the ledger does not", null));
+        // So would its backups.
+        else replaceIndex("it holds a chain that the ledger does not", chain::clear);
     }
 
     @Override
     public void indexFailed(Throwable cause) {
         if (!isLive()) return;
-        if (!(cause instanceof DamagedIndexException)) {
-            listener.failed(cause);
-            return;
-        }
-        LOG.log(Level.WARNING, environment.bankName() + " rebuilds its index of ids: " + cause.getMessage());
-        chain.clear();
+        if (cause instanceof DamagedIndexException) replaceIndex(String.valueOf(cause.getMessage()), chain::repair);
+        else listener.failed(cause);
+    }
+
+    private void replaceIndex(String why, Runnable replacing) {
+        LOG.log(Level.WARNING, environment.bankName() + " rebuilds its index of ids: " + why);
+        replacing.run();
         if (isOpening() || phase instanceof Writing) enter(new Preparing(insists()));
     }
 

@@ -1,0 +1,117 @@
+package meridian.client.store;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
+import meridian.client.store.IndexAudit.UncheckableException;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.wire.MalformedException;
+import meridian.transport.process.DurableFiles;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/// Finds a data folder an index that is whole: its own, or else a backup's, or else an empty one for the ledger to
+/// fill. One thread uses it at a time, and holds the folder's lock.
+final class IndexFolder {
+    private static final System.Logger LOG = System.getLogger(IndexFolder.class.getName());
+
+    /// Followed by the length of its chain.
+    private static final String SET_ASIDE = "index-unchecked-";
+
+    private static final Pattern BAD_SECTOR = Pattern.compile("While [^:]*read.*Input/output error");
+
+    /// Puts a backup's index in the place of the folder's.
+    @FunctionalInterface
+    interface Refill {
+        Refill NONE = _ -> false;
+
+        /// Says whether there was one to try.
+        ///
+        /// @param isLastUnsound the one that it gave before is of no use
+        boolean restore(boolean isLastUnsound) throws IOException;
+    }
+
+    private final RocksResources resources;
+    private final Path data;
+    private final Path index;
+    private final Hash ledger;
+    private final int bank;
+    private final Refill refill;
+    private boolean mayHaveSetAside = true;
+
+    IndexFolder(RocksResources resources, Path data, Hash ledger, int bank, Refill refill) {
+        this.resources = resources;
+        this.data = data;
+        index = data.resolve(RocksStore.INDEX);
+        this.ledger = ledger;
+        this.bank = bank;
+        this.refill = refill;
+    }
+
+    /// @throws StartupException if the index is another ledger's or bank's
+    IdTable open() throws IOException, RocksDBException {
+        IdTable table = openIfOfUse();
+        for (boolean isRetry = false; table == null && refill.restore(isRetry); isRetry = true) table = openIfOfUse();
+        return table != null ? table : openEmpty();
+    }
+
+    /// Like [#open], once its own has turned out to be damaged.
+    IdTable openAnother() throws IOException, RocksDBException {
+        Folders.delete(index);
+        return open();
+    }
+
+    IdTable openEmpty() throws IOException, RocksDBException {
+        Folders.delete(index);
+        return IdTable.open(resources, index, ledger, bank);
+    }
+
+    /// An index that could not be checked is kept until another reaches as far, in case the ledger has lost blocks.
+    void reached(IndexSummary summary) throws IOException {
+        if (!mayHaveSetAside) return;
+        mayHaveSetAside = false;
+        for (Path folder : Folders.list(data)) {
+            String name = folder.getFileName().toString();
+            if (!name.matches(SET_ASIDE + "\\d{1,18}")) continue;
+            if (Long.parseLong(name.substring(SET_ASIDE.length())) > summary.chainLength()) mayHaveSetAside = true;
+            else Folders.delete(folder);
+        }
+    }
+
+    /// A full disk, a failed write or too many open files are not damage, and dropping the index would not help. A bad
+    /// sector is.
+    static boolean isDamage(RocksDBException e) {
+        Status status = e.getStatus();
+        String message = String.valueOf(e.getMessage());
+        return status == null
+                || status.getCode() != Status.Code.IOError
+                || message.contains("No such file")
+                || BAD_SECTOR.matcher(message).find();
+    }
+
+    private @Nullable IdTable openIfOfUse() throws IOException, RocksDBException {
+        if (!Files.exists(index)) return null;
+        try {
+            IdTable table = IdTable.open(resources, index, ledger, bank);
+            if (!table.summary().isEmpty()) return table;
+            table.close();
+        } catch (UncheckableException e) {
+            LOG.log(Level.WARNING, index + " will be restored or rebuilt from the ledger: " + e.getMessage());
+            Path aside = data.resolve(SET_ASIDE + e.summary().chainLength());
+            Folders.delete(aside);
+            DurableFiles.move(index, aside);
+            mayHaveSetAside = true;
+        } catch (RocksDBException | MalformedException | DamagedIndexException e) {
+            if (e instanceof RocksDBException rocks && !isDamage(rocks)) throw rocks;
+            LOG.log(
+                    Level.WARNING,
+                    index + " is damaged, and will be restored or rebuilt from the ledger: " + e.getMessage());
+            Folders.delete(index);
+        }
+        return null;
+    }
+}

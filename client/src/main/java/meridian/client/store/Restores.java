@@ -1,0 +1,54 @@
+package meridian.client.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import meridian.protocol.crypto.Hash;
+
+/// The restores of one life of a gateway. A backup may have been made of an index that was damaged already, so none is
+/// tried for ever.
+final class Restores implements IndexFolder.Refill, AutoCloseable {
+    /// Damage that shows after a restore may be the disk's or the backup's.
+    private static final int MOST_TRIES = 2;
+
+    private final Path data;
+    private final BackupShelf shelf;
+    private final Duration patience;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+
+    /// By their pieces, since whoever uses a backup publishes it again with another time.
+    private final Map<Set<Hash>, Integer> tries = new HashMap<>();
+
+    private Set<Hash> last = Set.of();
+
+    /// @param patience how long to wait for a store that brings next to nothing
+    Restores(Path data, BackupShelf shelf, Duration patience) {
+        this.data = data;
+        this.shelf = shelf;
+        this.patience = patience;
+    }
+
+    @Override
+    public boolean restore(boolean isLastUnsound) throws IOException {
+        if (isLastUnsound) tries.put(last, MOST_TRIES);
+        Manifest restored = new BackupRestore(shelf, data, patience, this::isWorthTrying).run(closed);
+        if (restored == null) return false;
+        last = restored.hashes();
+        tries.merge(last, 1, Integer::sum);
+        return true;
+    }
+
+    /// From any thread. A restore that is under way fails, and the next life resumes it.
+    @Override
+    public void close() {
+        closed.complete(null);
+    }
+
+    private boolean isWorthTrying(Manifest backup) {
+        return backup.canBeChecked() && tries.getOrDefault(backup.hashes(), 0) < MOST_TRIES;
+    }
+}
