@@ -7,6 +7,7 @@ import java.util.List;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
+import meridian.client.Lineage;
 import meridian.client.Reasons;
 import meridian.client.core.failover.Departure;
 import meridian.client.core.failover.Guests;
@@ -81,6 +82,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Agents agents;
     final Departure departure;
     final OwnActs acts;
+    volatile Lineage lineage;
 
     private final Environment environment;
     private final Loop loop;
@@ -106,6 +108,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         this.listener = listener;
         budget = new CheckBudget(environment.scheme(), loop::nanoTime);
         certificates = new Certificates(environment, budget, this);
+        lineage = new Lineage(certificates.epochs().restarts());
         nodes = new Nodes(environment, certificates.epochs().current());
         restartWatch = new RestartWatch(environment, certificates, nodes);
         queries = new Queries(environment, nodes, certificates);
@@ -279,8 +282,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     @Override
     public void restarted(Commit last) {
+        lineage = new Lineage(certificates.epochs().restarts());
         rosters.restarted();
         floor.restarted(last.height());
+        tenure.writes().restarted();
         tenure.restarted(last.height());
         spare.restarted();
     }

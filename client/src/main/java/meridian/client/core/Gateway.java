@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import meridian.client.Feed;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
+import meridian.client.Lineage;
 import meridian.client.Lookup;
 import meridian.client.ReceiptLookup;
 import meridian.client.Rival;
@@ -78,6 +80,8 @@ public final class Gateway implements Receiver {
     private final GatewayListener listener;
     private final boolean hasOwnFloor;
     private final boolean hasCaller;
+    /// Null unless it serves only [#untilRestart].
+    private final @Nullable Lineage basis;
 
     /// Makes a gateway that does nothing until [#start].
     ///
@@ -91,9 +95,10 @@ public final class Gateway implements Receiver {
         post = new PostAccess(environment, engine, signer);
         hasOwnFloor = false;
         hasCaller = true;
+        basis = null;
     }
 
-    private Gateway(Gateway same, boolean hasOwnFloor, boolean hasCaller) {
+    private Gateway(Gateway same, boolean hasOwnFloor, boolean hasCaller, @Nullable Lineage basis) {
         environment = same.environment;
         listener = same.listener;
         loop = same.loop;
@@ -102,18 +107,34 @@ public final class Gateway implements Receiver {
         post = same.post;
         this.hasOwnFloor = hasOwnFloor;
         this.hasCaller = hasCaller;
+        this.basis = basis;
     }
 
     /// The same gateway, for a caller whose `minHeight` is the highest height that it has seen anywhere. Its reads hold
     /// at that height or above and need no quorum. With a `minHeight` of 0 they are confirmed as usual.
     public Gateway withOwnFloor() {
-        return hasOwnFloor ? this : new Gateway(this, true, hasCaller);
+        return hasOwnFloor ? this : new Gateway(this, true, hasCaller, basis);
     }
 
     /// The same gateway, for its own work in the background. What [#facts] and [#feed] return there does not
     /// raise the floor of callers' reads.
     public Gateway withNoCaller() {
-        return new Gateway(this, hasOwnFloor, false);
+        return new Gateway(this, hasOwnFloor, false, basis);
+    }
+
+    /// The same gateway, for work that acts on what it reads. Once the gateway hears of another restart ceremony, that
+    /// work [is outdated][#isOutdated]: its writes are `pending`, and are no longer signed.
+    public Gateway untilRestart() {
+        return new Gateway(this, hasOwnFloor, hasCaller, lineage());
+    }
+
+    /// The restart ceremonies that it knows of, or knew of at [#untilRestart].
+    public Lineage lineage() {
+        return basis == null ? engine.lineage : basis;
+    }
+
+    public boolean isOutdated() {
+        return basis != null && !Objects.equals(basis, engine.lineage);
     }
 
     public void start() {
@@ -262,6 +283,7 @@ public final class Gateway implements Receiver {
         requireNonNull(await, "await");
         var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout))
                 .unless(rivals);
+        if (basis != null) submission.endWhen(this::isOutdated);
         environment.store().foresee(packed);
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();

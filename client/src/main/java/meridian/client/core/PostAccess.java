@@ -51,6 +51,11 @@ public final class PostAccess {
         return environment.genesis().domain(environment.scheme());
     }
 
+    /// How many restart ceremonies the gateway knows of by now.
+    public int restarts() {
+        return engine.lineage.restarts();
+    }
+
     /// Like [Gateway#feed], but it needs no quorum and raises no floor.
     public CompletableFuture<Page> feed(long fromHeight, int restarts, Duration timeout) {
         var position = new FeedPosition(fromHeight, 0, restarts);

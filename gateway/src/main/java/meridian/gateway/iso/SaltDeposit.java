@@ -36,12 +36,12 @@ public final class SaltDeposit {
         public void write(Writer out) {}
     }
 
-    private record Box(PublicKey key, UUID id, Hash pad) {
+    private record Box(Basis basis, UUID id, Hash pad) {
         static Box of(PostAccess access) {
             Signer signer = access.signer();
             Signature signature = access.domain().sign(signer, new Challenge());
             return new Box(
-                    signer.key(),
+                    new Basis(signer.key(), access.restarts()),
                     Ids.derived(Sha256.of("salt-deposit-id/1", signature)),
                     Sha256.of("salt-deposit-pad/1", signature));
         }
@@ -52,9 +52,16 @@ public final class SaltDeposit {
         }
     }
 
+    /// A restart ceremony may void a deposit, and another gateway then make its own.
+    private record Basis(PublicKey key, int restarts) {
+        static Basis at(PostAccess access) {
+            return new Basis(access.signer().key(), access.restarts());
+        }
+    }
+
     private final SaltKeys keys;
     private @Nullable Box box;
-    private volatile @Nullable PublicKey agreedUnder;
+    private volatile @Nullable Basis agreedOn;
 
     SaltDeposit(SaltKeys keys) {
         this.keys = keys;
@@ -69,7 +76,7 @@ public final class SaltDeposit {
     /// a
     /// deposit counts that this gateway knows of, so that no payment waits for one.
     CompletableFuture<Void> agree(PostAccess access, LedgerCalls ledger, boolean mayDeposit) {
-        if (access.signer().key().equals(agreedUnder) || ledger.isSuspended()) return CompletableFuture.allOf();
+        if (Basis.at(access).equals(agreedOn) || ledger.isSuspended()) return CompletableFuture.allOf();
         Box own;
         try {
             own = boxAt(access);
@@ -84,7 +91,7 @@ public final class SaltDeposit {
     }
 
     private synchronized Box boxAt(PostAccess access) {
-        if (box != null && box.key.equals(access.signer().key())) return box;
+        if (box != null && box.basis.equals(Basis.at(access))) return box;
         if (!access.signer().isAvailable()) throw new KeyUnavailableException("the payment key does not sign");
         box = Box.of(access);
         return box;
@@ -115,7 +122,7 @@ public final class SaltDeposit {
 
     private void adopt(Hash secret, Box own) {
         keys.adopt(secret);
-        agreedUnder = own.key;
+        agreedOn = own.basis;
     }
 
     private static RuntimeException pending(String reason) {

@@ -1,15 +1,14 @@
 package meridian.client.core.read;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import meridian.client.Feed;
+import meridian.client.Lineage;
 import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
 import meridian.client.core.trust.Certificates;
 import meridian.protocol.proof.EpochChain;
-import meridian.protocol.proof.Restart;
 
 /// Where a reader of the feed stands. A restart ceremony may use heights again, so they alone do not say.
 public record FeedPosition(long height, int index, int restarts) {
@@ -39,16 +38,13 @@ public record FeedPosition(long height, int index, int restarts) {
         });
     }
 
-    /// Refuses unless all below it is still on the ledger. Above a restart's roster even a block that its plan keeps
-    /// may be the rival of a lost one, and after a fork the reader may have followed the other branch.
+    /// Refuses unless all below it is still on the ledger.
     private void requireOn(EpochChain epochs) {
         if (restarts == Feed.PRESENT) return;
-        List<Restart> all = epochs.restarts();
-        if (restarts > all.size()) throw new UnavailableException("this gateway knows of " + all.size() + " restarts");
-        for (Restart missed : all.subList(restarts, all.size())) {
-            long undisputed = missed.order().undisputed().orElse(Long.MAX_VALUE);
-            long from = Math.min(missed.rosterHeight(), undisputed) + 1;
-            if (height > from || (height == from && index > 0)) throw new RestartedException(from, all.size());
-        }
+        var known = new Lineage(epochs.restarts());
+        if (restarts > known.restarts())
+            throw new UnavailableException("this gateway knows of " + known.restarts() + " restarts");
+        long from = known.firstReplacedSince(restarts);
+        if (height > from || (height == from && index > 0)) throw new RestartedException(from, known.restarts());
     }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Await;
@@ -53,6 +54,7 @@ public final class Submission implements Answers {
 
     private @Nullable BitSet unused;
     private List<Rival> rivals = List.of();
+    private BooleanSupplier isOutdated = () -> false;
     private boolean isGuest;
     private boolean isForwarded;
     private boolean mayBeSigned;
@@ -107,6 +109,15 @@ public final class Submission implements Answers {
         }
         rivals = any;
         return this;
+    }
+
+    /// Before it is handed to the loop. Once this is true, what it rests on may be void, and no more of it is signed.
+    public void endWhen(BooleanSupplier outdated) {
+        isOutdated = outdated;
+    }
+
+    boolean isOutdated() {
+        return isOutdated.getAsBoolean();
     }
 
     public List<Rival> rivals() {

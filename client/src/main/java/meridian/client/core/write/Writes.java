@@ -31,6 +31,8 @@ public final class Writes {
     /// More than a turn of the [Inbox] can add.
     private static final int RELEASED_PER_TURN = 4 * Inbox.TURN_WEIGHT;
 
+    private static final String RESTARTED = "restarted";
+
     private record Held(Submission submission, long untilNanos) {}
 
     private final Environment environment;
@@ -72,13 +74,23 @@ public final class Writes {
 
     /// Takes a caller's operations. They are signed at the next [Outbox#flush].
     public void submit(Submission submission) {
-
+        if (submission.isOutdated()) {
+            callers.leavePending(submission, RESTARTED);
+            return;
+        }
         if (tenure.isLive() && isAdmitting()) admit(submission);
         else if (tenure.isOpening()) replayIndexed(submission);
         int limit = environment.settings().maxQueuedOperations() + (isAdmitting() ? WAITING_BEYOND_QUEUE : 0);
         if (!tenure.isLive()) callers.leavePending(submission, Reasons.STOPPED);
         else if (callers.operations() > limit) callers.leavePending(submission, Reasons.OVERLOADED);
         else callers.update(submission);
+    }
+
+    /// A restart ceremony has been heard of.
+    public void restarted() {
+        for (Submission submission : callers.waiting()) {
+            if (submission.isOutdated()) callers.leavePending(submission, RESTARTED);
+        }
     }
 
     /// A new life knows no label, since its opening may have voided the writes.
