@@ -107,7 +107,11 @@ public final class FundingCommand extends CommandGroup {
             if (!mayBeUnsigned || (own.hasTreasuryKey() && !wasUnsigned)) {
                 long expiresMs = expiryOfRepeat(sending, earlier, approvers);
                 Consent consent = new Consent.Terms(
-                                kind, sending.account(terms.account), amount, new Reference(terms.reference), expiresMs)
+                                kind,
+                                sending.account(terms.account),
+                                amount,
+                                Reference.plain(terms.reference),
+                                expiresMs)
                         .signedBy(own.treasuryKey(), own.domain());
                 json.put("expires_ms", consent.expiresMs())
                         .put("signature", consent.signature().toString());
@@ -140,6 +144,6 @@ public final class FundingCommand extends CommandGroup {
         return sending.operation(kind)
                 .put("account", sending.account(terms.account))
                 .put("amount", sending.amount(terms.amount))
-                .put("reference", new Reference(terms.reference).hex());
+                .put("reference", Reference.plain(terms.reference).hex());
     }
 }

@@ -75,7 +75,7 @@ public final class HoldCommand extends CommandGroup {
             throws IOException, InterruptedException {
         ObjectNode json = terms.addTo(sending.operation(Kind.HOLD), sending)
                 .put("expires_ms", until.toEpochMilli())
-                .put("reference", new Reference(reference).hex());
+                .put("reference", Reference.plain(reference).hex());
         String payer = sending.account(terms.from);
         sending.send(Spellings.bankOf(payer), payer, json);
     }
@@ -134,7 +134,7 @@ public final class HoldCommand extends CommandGroup {
             throws IOException, InterruptedException {
         ObjectNode json = terms.addTo(sending.operation(kind), sending)
                 .put("hold", Spellings.id(hold.id).toString())
-                .put("reference", new Reference(hold.reference).hex());
+                .put("reference", Reference.plain(hold.reference).hex());
         String payee = sending.account(terms.to);
         sending.send(Spellings.bankOf(payee), payee, json);
     }

@@ -79,7 +79,7 @@ public final class PayCommand implements Subcommand {
                 names.account(to),
                 spellings.format(Amount.parse(amount, spellings.decimals())),
                 deadline == null ? null : deadline.toEpochMilli(),
-                reference == null ? null : new Reference(reference).hex(),
+                reference == null ? null : Reference.plain(reference).hex(),
                 false);
         if (receiptFile != null) OutputFiles.requireWritable(receiptFile);
         try (var http = new ClusterHttp(cluster)) {

@@ -52,7 +52,7 @@ final class TransferCsv {
         Optional<AccountId> from = row.get("from", spellings::knownAccount);
         Optional<AccountId> to = row.get("to", spellings::knownAccount);
         long deadlineMs = row.getOr("deadline_ms", Spellings::milliseconds, Operation.NO_DEADLINE);
-        Reference reference = row.getOr("reference", Reference::new, Reference.NONE);
+        Reference reference = row.getOr("reference", Reference::plain, Reference.NONE);
         boolean isLinked = row.getOr("linked", TransferCsv::flag, false);
         boolean isOurCurrency = spellings.isOurCurrency(row.text("currency"));
         boolean isReserved = id.equals(Vocabulary.reserved(id));

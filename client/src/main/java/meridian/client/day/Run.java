@@ -11,13 +11,14 @@ import java.util.zip.CRC32C;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.proof.FeedEntry;
 
 /// A stretch of a temporary file that holds entries sorted by account. Each account's entries follow a heading with
 /// its balances before and after them, because a statement gives the closing balance first.
 record Run(long start, long end, long checksum) {
     /// At least a heading and an entry.
-    private static final int RECORD_BYTES = 128;
+    private static final int RECORD_BYTES = 96 + SealNames.LONGEST_SEAL_BYTES;
 
     private static final int BUFFER_BYTES = 1 << 16;
     private static final List<FeedEntry.Event> EVENTS = List.of(FeedEntry.Event.values());

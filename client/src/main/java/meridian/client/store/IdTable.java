@@ -16,6 +16,8 @@ import meridian.client.core.port.IdHash;
 import meridian.client.store.SavedFilter.Loaded;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -164,7 +166,7 @@ final class IdTable implements AutoCloseable {
         writeUnfinished = true;
         if (lastStored.isDone()) await(lastStored);
         for (Addition addition : additions) {
-            int count = addition.outcomes().length;
+            int count = addition.outcomes().length + SealNames.countIn(addition.operations());
             if (recent.getLast().room() < count) seal(count);
             add(addition, recent.getLast());
         }
@@ -227,11 +229,31 @@ final class IdTable implements AutoCloseable {
                     outcomeAndIndex,
                     addition.marker().height());
             if (!addition.allNew()) run.publish();
+            if (SealNames.countIn(operation) > 0 && addition.outcomes()[i] == Outcome.APPLIED.code())
+                addNames(
+                        operation,
+                        run,
+                        fingerprint,
+                        outcomeAndIndex,
+                        addition.marker().height());
         }
         run.publish();
         IdFilter current = filter;
         if (current != null) current.addAll(run.hashesFrom(first));
         summary = summary.with(run.idsBefore() + run.count(), addition.marker());
+    }
+
+    /// The first transfer that applies with a name keeps it.
+    private void addNames(OperationCursor transfer, RecentIds run, long fingerprint, int outcomeAndIndex, long height)
+            throws RocksDBException {
+        for (int name = SealNames.countIn(transfer); name-- > 0; ) {
+            long low = SealNames.idLow(transfer, name);
+            long hash = IdHash.of(salt, SealNames.ID_HIGH, low);
+            run.publish();
+            if (!isKnown(run, hash, SealNames.ID_HIGH, low))
+                run.add(hash, SealNames.ID_HIGH, low, fingerprint, outcomeAndIndex, height);
+        }
+        run.publish();
     }
 
     /// The filter does not have the ids of the addition that is being made.

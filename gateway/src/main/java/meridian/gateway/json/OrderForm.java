@@ -28,7 +28,7 @@ public record OrderForm(List<String> fields, BiFunction<Fields, Vocabulary, Oper
     public static Reference reference(Fields fields) {
         if (!fields.has("reference")) return Reference.NONE;
         try {
-            return new Reference(fields.text("reference"));
+            return Reference.plain(fields.text("reference"));
         } catch (IllegalArgumentException _) {
             throw new Invalid("invalid_reference", "a reference is up to 32 bytes in hexadecimal");
         }

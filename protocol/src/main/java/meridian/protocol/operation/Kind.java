@@ -38,6 +38,10 @@ public enum Kind {
         this.allowedOptions = requiredOptions | furtherOptions;
     }
 
+    boolean canBeSealed() {
+        return this == TRANSFER || this == CANCEL;
+    }
+
     public boolean isApproval() {
         return this == APPROVE_ISSUE || this == APPROVE_REDEEM;
     }

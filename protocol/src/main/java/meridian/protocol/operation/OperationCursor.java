@@ -143,6 +143,14 @@ public final class OperationCursor {
         return Reference.of(packed, end - referenceBytes, referenceBytes);
     }
 
+    byte referenceTag() {
+        return packed[end - referenceBytes];
+    }
+
+    long longBeforeEnd(int bytes) {
+        return BigEndian.getLong(packed, end - bytes);
+    }
+
     /// The current operation as a value.
     public Operation operation() {
         var own = AccountId.ofKey(accountKey);
@@ -199,8 +207,12 @@ public final class OperationCursor {
     private int takeReference() {
         require(end < packed.length, "an operation ends too early");
         int length = packed[end++];
-        require(length > 0 && length <= Reference.MAX_BYTES, "a reference must have 1 to 32 bytes");
         require(length <= packed.length - end, "an operation ends too early");
+        require(
+                length > Reference.MAX_BYTES
+                        ? kind().canBeSealed() && SealNames.isLongSeal(length, packed[end + Reference.MAX_BYTES])
+                        : length > 0,
+                "a reference must have 1 to 32 bytes");
         end += length;
         return length;
     }

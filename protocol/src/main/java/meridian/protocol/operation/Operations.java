@@ -15,6 +15,7 @@ public final class Operations {
     public static final int TRANSFER_BYTES = 39;
 
     public static final int MIN_BYTES = 17;
+    /// Of one with no long seal.
     public static final int MAX_TRANSFER_BYTES = 80;
     /// A signed approval with the longest reference.
     public static final int MAX_BYTES = 138;
@@ -45,6 +46,14 @@ public final class Operations {
         require(cursor.end() == packed.length, "the operations do not match their count");
         require(!linked, "the last transfer is linked to nothing");
         return new Merkle(leaves);
+    }
+
+    /// Whether any has a long seal, which no release before 5.0.0 can read.
+    public static boolean haveLongSeal(byte[] packed) {
+        for (var cursor = new OperationCursor(0, packed); cursor.next(); ) {
+            if (cursor.referenceBytes() > Reference.MAX_BYTES) return true;
+        }
+        return false;
     }
 
     public static byte[] pack(int bank, List<? extends Operation> operations) {

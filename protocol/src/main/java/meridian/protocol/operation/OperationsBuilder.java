@@ -32,8 +32,14 @@ public final class OperationsBuilder {
     /// Adds any operation.
     ///
     /// @throws IllegalArgumentException if it acts on another bank's account or has an impossible
-    ///     deadline; nothing is added then
+    ///     deadline, or a reference of over 32 bytes; nothing is added then
     public OperationsBuilder add(Operation operation) {
+        if (referenceOf(operation).isLongSeal()) throw new IllegalArgumentException("a reference is up to 32 bytes");
+        return addSealed(operation);
+    }
+
+    /// The same, but a transfer or a cancel may have a [long seal][SealNames]. That needs version 4 of the rules.
+    public OperationsBuilder addSealed(Operation operation) {
         switch (operation) {
             case Operation.Transfer transfer -> addTransfer(transfer);
             case Operation.Cancel cancel -> {
@@ -122,6 +128,17 @@ public final class OperationsBuilder {
         if (reference.isEmpty()) return;
         byte[] bytes = reference.bytes();
         out.u8(bytes.length).raw(bytes);
+    }
+
+    private static Reference referenceOf(Operation operation) {
+        return switch (operation) {
+            case Operation.Transfer transfer -> transfer.reference();
+            case Operation.Cancel cancel -> cancel.reference();
+            case Operation.Hold hold -> hold.reference();
+            case Operation.HoldDecision decision -> decision.reference();
+            case Operation.Funding funding -> funding.reference();
+            case Operation.AccountChange _, Operation.CloseDay _ -> Reference.NONE;
+        };
     }
 
     private static int optionFor(Reference reference) {

@@ -8,20 +8,30 @@ import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
 /// Up to 32 opaque bytes that tie an operation to something off the ledger, such as the salted hash
-/// of a payment message. Every member sees them.
+/// of a payment message. Every member sees them. Only a gateway's own [long seal][SealNames] has more.
 ///
 /// @param hex the bytes, in lower case
 public record Reference(String hex) implements Writable {
     public static final int MAX_BYTES = 32;
     public static final Reference NONE = new Reference("");
 
+    private static final String REFUSAL = "a reference is up to " + MAX_BYTES + " bytes in hexadecimal";
+
     public Reference {
-        if (hex.length() > 2 * MAX_BYTES
-                || hex.length() % 2 != 0
-                || !hex.chars().allMatch(HexFormat::isHexDigit)) {
-            throw new IllegalArgumentException("a reference is up to " + MAX_BYTES + " bytes in hexadecimal");
-        }
+        boolean isHex = hex.length() % 2 == 0 && hex.chars().allMatch(HexFormat::isHexDigit);
+        if (!isHex || (hex.length() > 2 * MAX_BYTES && !isLongSeal(hex))) throw new IllegalArgumentException(REFUSAL);
         hex = hex.toLowerCase(Locale.ROOT);
+    }
+
+    /// One that a caller has written, which is never a long seal.
+    public static Reference plain(String hex) {
+        if (hex.length() > 2 * MAX_BYTES) throw new IllegalArgumentException(REFUSAL);
+        return new Reference(hex);
+    }
+
+    private static boolean isLongSeal(String hex) {
+        int countByte = HexFormat.fromHexDigits(hex, 2 * MAX_BYTES, 2 * MAX_BYTES + 2);
+        return SealNames.isLongSeal(hex.length() / 2, (byte) countByte);
     }
 
     public static Reference of(byte[] bytes) {
@@ -35,8 +45,10 @@ public record Reference(String hex) implements Writable {
     /// Reads a byte for the length, and then the bytes.
     public static Reference read(Reader in) {
         int length = in.u8();
-        MalformedException.require(length <= MAX_BYTES, "a reference is too long");
-        return of(in.raw(length));
+        byte[] bytes = in.raw(length);
+        MalformedException.require(
+                length <= MAX_BYTES || SealNames.isLongSeal(length, bytes[MAX_BYTES]), "a reference is too long");
+        return of(bytes);
     }
 
     @Override
@@ -46,6 +58,10 @@ public record Reference(String hex) implements Writable {
 
     public byte[] bytes() {
         return HexFormat.of().parseHex(hex);
+    }
+
+    public boolean isLongSeal() {
+        return hex.length() > 2 * MAX_BYTES;
     }
 
     public boolean isEmpty() {

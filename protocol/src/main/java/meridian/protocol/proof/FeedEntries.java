@@ -8,6 +8,7 @@ import meridian.protocol.operation.BankOperations;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.proof.FeedEntry.Event;
 import meridian.protocol.wire.BigEndian;
 import meridian.protocol.wire.MalformedException;
@@ -34,7 +35,7 @@ public final class FeedEntries {
     private static final int BALANCE = 46;
     private static final int TAIL = 54;
 
-    private final byte[] entry = new byte[128];
+    private final byte[] entry = new byte[TAIL + 1 + SealNames.LONGEST_SEAL_BYTES];
     private final byte[] balances;
     private final IntFunction<Reference> holdReferences;
     private final Sink sink;

@@ -50,6 +50,26 @@ class OperationsTest {
     }
 
     @Test
+    void onlyAGatewaysOwnTransferOrCancelHasALongSeal() {
+        var seal = new Reference(LONGEST.hex() + "a2" + "0000000000000005" + "0000000000000006");
+        var sealed = new Operation.Transfer(ID, OWN, OTHER, 7, 9, seal, false);
+        byte[] packed = new OperationsBuilder(3).addSealed(sealed).packed();
+        var cursor = new OperationCursor(3, packed);
+        cursor.next();
+
+        assertEquals(sealed, cursor.operation());
+        assertEquals(2, SealNames.countIn(cursor));
+        assertEquals(SealNames.idOf(5, 7), new UUID(SealNames.ID_HIGH, SealNames.idLow(cursor, 1)));
+        assertThrows(IllegalArgumentException.class, () -> Reference.plain(seal.hex()));
+        assertThrows(IllegalArgumentException.class, () -> Reference.of(new byte[33]));
+        assertThrows(IllegalArgumentException.class, () -> Operations.pack(3, List.of(sealed)));
+        byte[] hold = new OperationsBuilder(3)
+                .addSealed(new Operation.Hold(ID, OWN, OTHER, 7, 0, seal))
+                .packed();
+        assertThrows(MalformedException.class, () -> Operations.root(hold, 1));
+    }
+
+    @Test
     void anotherBanksAccountCannotBeDebited() {
         var builder = new OperationsBuilder(4);
 

@@ -15,6 +15,7 @@ import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.port.Loop;
 import meridian.testkit.simulation.machine.Dice;
 import org.jspecify.annotations.Nullable;
@@ -162,13 +163,14 @@ final class SimIndex implements GatewayStore {
         var cursor = new OperationCursor(bank, addition.operations());
         for (int i = 0; cursor.next(); i++) {
             var outcome = Outcome.of(addition.outcomes()[i]);
-            rows.putIfAbsent(
-                    cursor.id(),
-                    new Row(
-                            Arrays.copyOfRange(addition.operations(), cursor.start(), cursor.end()),
-                            outcome,
-                            addition.marker().height(),
-                            addition.firstIndex() + i));
+            var row = new Row(
+                    Arrays.copyOfRange(addition.operations(), cursor.start(), cursor.end()),
+                    outcome,
+                    addition.marker().height(),
+                    addition.firstIndex() + i);
+            rows.putIfAbsent(cursor.id(), row);
+            for (int name = outcome == Outcome.APPLIED ? SealNames.countIn(cursor) : 0; name-- > 0; )
+                rows.putIfAbsent(new UUID(SealNames.ID_HIGH, SealNames.idLow(cursor, name)), row);
         }
     }
 }

@@ -96,7 +96,7 @@ sealed interface Errand extends Writable {
         }
     }
 
-    /// One that has rivals. It is sent only after the switch to version 3 of the rules.
+    /// One that has rivals.
     record SubmitUnless(Submit submit, List<Rival> rivals) implements Errand {
         @Override
         public long number() {

@@ -187,8 +187,6 @@ final class Forwards {
 
     private void sendMore() {
         while (line != null && line.hasRoom() && !unsent.isEmpty()) {
-            boolean hasRivals = !unsent.getFirst().rivals().isEmpty();
-            if (hasRivals && forms.get() == WriterForms.UNPROVEN) return;
             Submission next = unsent.removeFirst();
             if (next.isAnswered()) continue;
             long number = nextNumber++;
@@ -200,8 +198,7 @@ final class Forwards {
             long leftNanos = leftUntil(next.deadlineNanos());
             var turn = callers.finished().turnOf(next);
             var submit = new Errand.Submit(number, leftNanos, turn, next.await(), next.answered(), operations);
-            boolean sendsRivals = hasRivals && forms.get() == WriterForms.NEW;
-            line.send(Errand.encode(sendsRivals ? new Errand.SubmitUnless(submit, next.rivals()) : submit));
+            line.send(Errand.encode(next.rivals().isEmpty() ? submit : new Errand.SubmitUnless(submit, next.rivals())));
         }
     }
 

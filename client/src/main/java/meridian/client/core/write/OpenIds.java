@@ -2,8 +2,14 @@ package meridian.client.core.write;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import meridian.client.Answer;
 import meridian.client.core.port.IdHash;
+import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.operation.SealNames;
 
 /// Where each id is that has been accepted but is not yet in the index: a table with linear probing that neither
 /// allocates nor boxes for an entry. It holds only a hash of each id, so a search for a new one reads a single cache
@@ -16,7 +22,13 @@ final class OpenIds {
     static final long ABSENT = -1;
     private static final int LEAST_CAPACITY = 16;
 
+    /// The low half of a [name's][SealNames] id, and the number of a transfer that has it.
+    private record Named(long low, long number) {}
+
     private final long seed;
+    private final ArrayDeque<Named> namedInOrder = new ArrayDeque<>();
+    private final TreeSet<Named> named =
+            new TreeSet<>(Comparator.comparingLong(Named::low).thenComparingLong(Named::number));
 
     /// By the number of their first id.
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
@@ -35,13 +47,26 @@ final class OpenIds {
         this.seed = seed;
     }
 
-    /// A handle for [#parcel] and [#slot] that is good until its parcel is forgotten, or [#ABSENT].
+    /// A handle for [#parcel] and [#slot] that is good until its parcel is forgotten, or [#ABSENT]. A name's id gives
+    /// the first transfer with that name that has applied or still can.
     long find(long high, long low) {
         int hash = hash(high, low);
         for (int cell = home(hash); cells[cell] != 0; cell = after(cell)) {
             if (hashOf(cells[cell]) != hash) continue;
             long number = numberOf(cells[cell]);
             if (number >= floor && parcel(number).hasId(slot(number), high, low)) return number;
+        }
+        return high == SealNames.ID_HIGH ? findNamed(low) : ABSENT;
+    }
+
+    private long findNamed(long low) {
+        var holders =
+                named.subSet(new Named(low, 0), new Named(low, Long.MAX_VALUE)).iterator();
+        while (holders.hasNext()) {
+            long number = holders.next().number;
+            Answer answer = parcel(number).answerAt(slot(number));
+            if (answer.isApplied() || !answer.status().isCertified()) return number;
+            holders.remove();
         }
         return ABSENT;
     }
@@ -62,25 +87,34 @@ final class OpenIds {
     }
 
     /// Adds an id that is absent, and that the parcel holds in this slot. A parcel's ids come together and in order.
-    void put(long high, long low, Parcel parcel, int slot) {
+    void put(OperationCursor operation, Parcel parcel, int slot) {
         if (slot == 0) {
             parcel.numberFrom(next);
             parcels.put(next, parcel);
         }
         if (2 * usedCells >= cells.length) rebuild();
-        insert(((long) hash(high, low) << Integer.SIZE) | Integer.toUnsignedLong((int) next++));
+        for (int name = SealNames.countIn(operation); name-- > 0; ) {
+            namedInOrder.add(new Named(SealNames.idLow(operation, name), next));
+            named.add(namedInOrder.getLast());
+        }
+        insert(((long) hash(operation.idHigh(), operation.idLow()) << Integer.SIZE)
+                | Integer.toUnsignedLong((int) next++));
     }
 
     /// Forgets the ids of this parcel and of all before it.
     void forgetThrough(Parcel parcel) {
         floor = Math.max(floor, parcel.firstNumber() + parcel.count());
         parcels.headMap(floor).clear();
+        while (!namedInOrder.isEmpty() && namedInOrder.getFirst().number < floor)
+            named.remove(namedInOrder.removeFirst());
     }
 
     /// Forgets the ids of this parcel and of all after it, which were never signed. Their numbers are given again.
     void forgetFrom(Parcel parcel) {
         next = parcel.firstNumber();
         parcels.tailMap(next).clear();
+        while (!namedInOrder.isEmpty() && namedInOrder.getLast().number >= next)
+            named.remove(namedInOrder.removeLast());
         rebuild();
     }
 

@@ -197,7 +197,7 @@ public final class Outbox {
     void enqueue(OperationCursor cursor, Submission submission, int position) {
         Parcel parcel = queued.getLast();
         int slot = parcel.append(submission.operations(), cursor);
-        ids.put(cursor.idHigh(), cursor.idLow(), parcel, slot);
+        ids.put(cursor, parcel, slot);
         parcel.awaitOwn(slot, submission, position);
         queuedOperations++;
     }

@@ -43,7 +43,7 @@ class OpenIdsTest {
             var cursor = new OperationCursor(0, packed);
             cursor.next();
             int slot = parcel.append(packed, cursor);
-            table.put(id / 40, id % 40, parcel, slot);
+            table.put(cursor, parcel, slot);
             model.put(id, new Place(parcel, slot));
         }
         open.add(parcel);

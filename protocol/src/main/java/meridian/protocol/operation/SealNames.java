@@ -1,0 +1,63 @@
+package meridian.protocol.operation;
+
+import java.util.UUID;
+
+/// The *names* that a transfer's seal gives its payment, of 8 bytes each. A bank's gateways index an applied transfer
+/// under an id for each, so that they find it from a copy that has another id. The ledger gives them no meaning.
+///
+/// A *short* seal is a reference of 32 bytes, and ends in one name if it has one of two tags. A *long* one goes on with
+/// a byte that counts its names, and then those. No plain reference is that long.
+public final class SealNames {
+    public static final int MOST = 6;
+    public static final byte NAMED = 0x0F;
+    public static final byte NAMED_AND_ACCEPTED = 0x10;
+
+    /// The high half of every name's id. Callers are refused ids that begin like it.
+    public static final long ID_HIGH = 0x6d61726b7321f001L;
+
+    public static final int LONGEST_SEAL_BYTES = Reference.MAX_BYTES + 1 + MOST * Long.BYTES;
+
+    private static final int NO_NAMES = 0xA0;
+    private static final long ODD = 0x9E3779B97F4A7C15L;
+
+    private SealNames() {}
+
+    /// Payments of different amounts share no id.
+    public static UUID idOf(long name, long amount) {
+        return new UUID(ID_HIGH, idLow(name, amount));
+    }
+
+    /// Of the operation under the cursor.
+    public static int countIn(OperationCursor cursor) {
+        int length = cursor.referenceBytes();
+        if (length < Reference.MAX_BYTES || cursor.kind() != Kind.TRANSFER) return 0;
+        if (length > Reference.MAX_BYTES) return (length - Reference.MAX_BYTES) / Long.BYTES;
+        return cursor.referenceTag() == NAMED || cursor.referenceTag() == NAMED_AND_ACCEPTED ? 1 : 0;
+    }
+
+    /// Of all these operations.
+    public static int countIn(byte[] packed) {
+        int count = 0;
+        for (var cursor = new OperationCursor(0, packed); cursor.next(); ) count += countIn(cursor);
+        return count;
+    }
+
+    /// The low half of the id of a name of the operation under the cursor, counted from 0 at the last.
+    public static long idLow(OperationCursor cursor, int fromLast) {
+        return idLow(cursor.longBeforeEnd((fromLast + 1) * Long.BYTES), cursor.amount());
+    }
+
+    /// What follows the first 32 bytes of a long seal.
+    public static byte countByte(int names) {
+        return (byte) (NO_NAMES + names);
+    }
+
+    static boolean isLongSeal(int length, byte countByte) {
+        int names = Byte.toUnsignedInt(countByte) - NO_NAMES;
+        return names >= 0 && names <= MOST && length == Reference.MAX_BYTES + 1 + names * Long.BYTES;
+    }
+
+    private static long idLow(long name, long amount) {
+        return name + amount * ODD;
+    }
+}
