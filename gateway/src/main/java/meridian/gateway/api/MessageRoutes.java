@@ -134,7 +134,8 @@ final class MessageRoutes {
     private static CompletionStage<Response> report(Call call, List<StatusRequest> requests) {
         IsoRoutes.charge(call, atMost(MAX_LOOKED_UP, requests).size());
         Exchange exchange = exchange(call);
-        Translator translator = translator(call, _ -> true);
+        Translator translator =
+                translator(call, known -> requests.stream().allMatch(each -> each.hasKnownAgents(known)));
         Duration timeout = call.readTimeout();
         List<CompletableFuture<Pacs002.Entry>> statuses = requests.stream()
                 .map(each -> exchange.statusOf(IsoRoutes.settler(call), translator, each, timeout))
@@ -161,11 +162,26 @@ final class MessageRoutes {
         return call.answer(inTime(exchange(call).judge(verdicts, timeout), timeout), statuses -> {
             if (statuses.stream().anyMatch(each -> each.id() != null))
                 return IsoRoutes.report(List.of(), statuses.stream());
-            throw new Invalid(
-                    404,
-                    statuses.getFirst().verdict().detail(),
-                    "this names no single payment in the inbox; give its 'ref' as AcctSvcrRef, or ask by its 'ticket'");
+            throw notTaken(statuses.getFirst().verdict().detail());
         });
+    }
+
+    private static RuntimeException notTaken(String reason) {
+        return switch (reason) {
+            case "unavailable" ->
+                new UnavailableException("the gateway cannot compare this verdict yet; send it again");
+            case "unknown_account" ->
+                new Invalid(
+                        reason,
+                        "OrgnlTxRef/CdtrAcct is neither the offer's account nor, by the directory, one of this bank's; the verdict was not taken");
+            case "unknown_bank" ->
+                new Invalid(reason, "InstgAgt or InstdAgt names no one bank of this ledger; the verdict was not taken");
+            default ->
+                new Invalid(
+                        404,
+                        reason,
+                        "this names no single payment in the inbox; give its 'ref' as AcctSvcrRef and nothing that differs from it, or ask by its 'ticket'");
+        };
     }
 
     private static CompletionStage<Response> inbox(Call call) {

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.UUID;
+import java.util.function.Supplier;
 import meridian.client.post.Line;
 import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Kind;
@@ -11,7 +12,10 @@ import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Posted;
+import meridian.gateway.iso.Route;
+import meridian.gateway.iso.Router;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.json.Invalid;
@@ -40,7 +44,10 @@ final class Case {
     /// To the payer's gateways that have made it.
     final SequencedSet<Line> lines = new LinkedHashSet<>();
 
+    final Route route;
+
     private final String version;
+    private final String settlementDate;
     private final References references;
     private final Hash content;
     private final boolean isNamed;
@@ -84,6 +91,8 @@ final class Case {
         messageId = message.id();
         version = message.version();
         references = transaction.references();
+        route = transaction.route();
+        settlementDate = transaction.settlementDate();
         content = transaction.content();
         isNamed = identity.isNamed();
         hasUetr = identity.hasUetr();
@@ -132,6 +141,15 @@ final class Case {
                 && ticket.deadlineMs() == offer.deadlineMs()
                 && xml.equals(offer.xml())
                 && seal.equals(Seal.of(offer.keyId(), offer.salt().array(), content));
+    }
+
+    /// Whether all that a verdict gives is of this offer, but for the account to credit.
+    boolean fits(SystemVerdict verdict, Genesis genesis, Supplier<Router> router) {
+        String ref = CaseNames.refIn(verdict);
+        return (ref.isEmpty() || ref.equals(ticket.ref().toString()))
+                && verdict.hasIdentifiersOf(Kind.of(version), messageId, references, settlementDate)
+                && verdict.particulars().mayHaveAmount(amount, genesis)
+                && verdict.hasPartiesOf(route, router);
     }
 
     boolean isAccepted() {

@@ -1,8 +1,7 @@
 package meridian.gateway.exchange;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,27 +30,12 @@ final class CaseNames {
         if (ended.size() > ENDED_KEPT) forget(ended.remove());
     }
 
-    /// It means exactly one, or none can be told. Those that this gateway has handed out come first, and of them the
-    /// open ones.
-    List<Case> meantBy(SystemVerdict verdict) {
-        References given = verdict.references();
-        String name = Stream.of(
-                        refIn(verdict),
-                        given.uetr(),
-                        given.transaction(),
-                        given.instruction(),
-                        given.endToEnd(),
-                        verdict.messageId())
-                .filter(each -> !each.isEmpty())
+    /// Those that have the most telling of its names.
+    Collection<Case> namedBy(SystemVerdict verdict) {
+        return names(refIn(verdict), verdict.references(), verdict.messageId()).stream()
                 .findFirst()
-                .orElse("");
-        var best = new ArrayList<Case>(1);
-        for (Case each : byName.getOrDefault(name, Collections.emptySortedSet())) {
-            if (!fits(each, verdict) || (!best.isEmpty() && rank(each) > rank(best.getFirst()))) continue;
-            if (!best.isEmpty() && rank(each) < rank(best.getFirst())) best.clear();
-            best.add(each);
-        }
-        return best;
+                .<Collection<Case>>map(byName::get)
+                .orElse(List.of());
     }
 
     /// Empty unless it gives one of the gateway's.
@@ -63,30 +47,7 @@ final class CaseNames {
     static boolean mayMeanOneNotHandedOut(SystemVerdict verdict) {
         return !refIn(verdict).isEmpty()
                 || !verdict.references().uetr().isEmpty()
-                || !verdict.messageId().isEmpty();
-    }
-
-    private static int rank(Case each) {
-        return (each.isKnownToSystem() ? 0 : 2) + (each.fate == null && !each.isOverdue ? 0 : 1);
-    }
-
-    private static boolean fits(Case each, SystemVerdict verdict) {
-        if (!refIn(verdict).isEmpty())
-            return verdict.ref().equals(each.ticket.ref().toString());
-        References given = verdict.references();
-        References own = each.references();
-        boolean hasUetr = !given.uetr().isEmpty();
-        if (hasUetr && !given.uetr().equalsIgnoreCase(own.uetr())) return false;
-        if (hasUetr && each.wasHandedOut) return true;
-        if (!each.wasHandedOut && !mayMeanOneNotHandedOut(verdict)) return false;
-        return agrees(verdict.messageId(), each.messageId)
-                && agrees(given.transaction(), own.transaction())
-                && agrees(given.instruction(), own.instruction())
-                && agrees(given.endToEnd(), own.endToEnd());
-    }
-
-    private static boolean agrees(String given, String own) {
-        return given.isEmpty() || given.equals(own);
+                || !SystemVerdict.nameIn(verdict.messageId()).isEmpty();
     }
 
     void forget(Case old) {
@@ -95,14 +56,19 @@ final class CaseNames {
     }
 
     private static List<String> namesOf(Case each) {
-        References own = each.references();
+        return names(each.ticket.ref().toString(), each.references(), each.messageId);
+    }
+
+    /// The most telling comes first.
+    private static List<String> names(String ref, References references, String messageId) {
         return Stream.of(
-                        each.ticket.ref().toString(),
-                        own.uetr().toLowerCase(Locale.ROOT),
-                        own.transaction(),
-                        own.instruction(),
-                        own.endToEnd(),
-                        each.messageId)
+                        ref,
+                        references.uetr().toLowerCase(Locale.ROOT),
+                        references.transaction(),
+                        references.instruction(),
+                        references.endToEnd(),
+                        messageId)
+                .map(SystemVerdict::nameIn)
                 .filter(name -> !name.isEmpty())
                 .toList();
     }

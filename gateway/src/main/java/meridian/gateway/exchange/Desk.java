@@ -107,6 +107,11 @@ final class Desk implements Credits.Listener {
         return names;
     }
 
+    /// Those that have no outcome yet.
+    List<Case> openUnder(UUID id) {
+        return byId.getOrDefault(id, List.of());
+    }
+
     /// Copies come when this gateway is slow, so they must not be parsed again.
     void offered(Line line, Note.Offer offer) {
         for (Case known : byId.getOrDefault(offer.id(), List.of())) {

@@ -1,46 +1,30 @@
 package meridian.gateway.exchange;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import meridian.client.Answer;
 import meridian.client.Await;
-import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
-import meridian.gateway.iso.Asking;
-import meridian.gateway.iso.Decision;
-import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Investigation;
-import meridian.gateway.iso.Kind;
-import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
-import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
-import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 
@@ -50,10 +34,6 @@ import meridian.protocol.wire.Reader;
 public final class Exchange {
     private static final Duration TICK = Duration.ofMillis(25);
 
-    /// After a transaction's deadline, for the cancel to be certified.
-    private static final Duration LAST_WORD = Duration.ofSeconds(5);
-
-    private final Gateway gateway;
     private final Vouchers vouchers;
     private final Loop loop;
     private final Post post;
@@ -64,7 +44,9 @@ public final class Exchange {
     private final Verdicts verdicts;
     private final Courier courier;
     private final Notices notices;
-    private final Originals originals;
+    private final Offering offering;
+    private final Statuses statuses;
+    private final Allowance allowance = Allowance.of(128 << 20);
     private final Returns returns;
 
     /// Makes one that does nothing until [#start].
@@ -81,7 +63,7 @@ public final class Exchange {
             Spool spool,
             SaltKeys keys,
             Supplier<Translator> translator) {
-        this.gateway = gateway;
+
         this.loop = loop;
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);
@@ -89,10 +71,12 @@ public final class Exchange {
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
         desk = new Desk(gateway, loop, helpers, store, translator, tray, post);
         vouchers = new Vouchers(gateway, loop, keys, offers);
-        verdicts = new Verdicts(gateway, loop, desk);
+        verdicts = new Verdicts(gateway, loop, desk, translator);
         courier = new Courier(gateway, loop, post, keys, spool);
         notices = new Notices(gateway, loop, post, desk.credits(), tray, spool);
-        originals = new Originals(gateway, loop, desk.credits());
+        offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
+        var originals = new Originals(gateway, loop, desk.credits());
+        statuses = new Statuses(gateway, loop, originals, offers, desk, verdicts);
         returns = new Returns(gateway, loop, originals, courier);
     }
 
@@ -115,21 +99,7 @@ public final class Exchange {
     /// @param cuttings see [Posted#cuttings]
     public CompletableFuture<Settled> pay(
             Settler settler, List<Payment> payments, List<byte[]> cuttings, Await await, Duration timeout) {
-        List<Instruction> instructions = payments.stream()
-                .map(each -> each.instructionAt(gateway.bank()))
-                .toList();
-        long lastMs =
-                instructions.stream().mapToLong(Instruction::deadlineMs).max().orElse(0);
-        Duration longest =
-                Collections.max(List.of(timeout, LAST_WORD.plusMillis(Math.max(0, lastMs - loop.wallMillis()))));
-        Patience.Timeout callers = patience.of(timeout);
-        var asked = new Asked(payments, cuttings);
-        return settler.askAndSettle(instructions, asked, await, longest, callers.over())
-                .whenComplete((_, _) -> patience.forget(callers))
-                .thenCompose(settlements -> asked.tellOf(settlements, settler))
-                .thenApply(settlements -> new Settled(
-                        settlements,
-                        i -> asked.verdictBehind(i, settlements.get(i).answer())));
+        return offering.pay(settler, payments, cuttings, allowance, await, timeout);
     }
 
     /// Pays returns. It answers by the timeout, and goes on with what is open for a while.
@@ -140,7 +110,7 @@ public final class Exchange {
             List<byte[]> cuttings,
             Await await,
             Duration timeout) {
-        return returns.pay(settler, translator, sent, cuttings, await, timeout);
+        return returns.pay(settler, translator, sent, cuttings, allowance, await, timeout);
     }
 
     /// Takes a message that moves nothing to another bank's inbox.
@@ -151,7 +121,7 @@ public final class Exchange {
     /// It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> statusOf(
             Settler settler, Translator translator, StatusRequest request, Duration timeout) {
-        return originals.statusOf(request, settler, translator.bankOf(request.asked()), timeout);
+        return statuses.of(request, settler, translator, timeout);
     }
 
     /// Waits for messages to this bank.
@@ -193,96 +163,5 @@ public final class Exchange {
             var _ = body.get().thenAccept(result::complete);
         });
         return result;
-    }
-
-    /// The offers of one request.
-    private final class Asked implements Asking {
-        private final List<Payment> payments;
-        private final List<byte[]> cuttings;
-        private final Map<Integer, Ticket.Ref> refs = new ConcurrentHashMap<>();
-        private final Map<Integer, SignedVerdict> said = new ConcurrentHashMap<>();
-        /// Otherwise the payee's system gets a message once it is paid.
-        private final boolean isShownFirst;
-
-        Asked(List<Payment> payments, List<byte[]> cuttings) {
-            this.payments = payments;
-            this.cuttings = cuttings;
-            isShownFirst = Kind.of(payments.getFirst().message().version()) == Kind.PAYMENT;
-        }
-
-        @Override
-        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal) {
-            int payee = payments.get(position).payeeBank();
-            long deadlineMs = pay.instruction().deadlineMs();
-            Ticket ticket = vouchers.issue(payee, pay.id(), pay.instruction().amount(), seal, deadlineMs);
-            Ticket.Ref ref = ticket.ref();
-            refs.put(position, ref);
-            byte[] offer = Note.encode(new Note.Offer(
-                    pay.id(),
-                    Seal.keyIdOf(seal.reference()).orElseThrow(),
-                    Bytes.fromHex(seal.salt(), Seal.SALT_BYTES),
-                    deadlineMs,
-                    ticket.voucher(),
-                    new Bytes(cuttings.get(position))));
-            if (!isShownFirst) loop.post(() -> post.wake(payee, deadlineMs));
-            CompletableFuture<Offers.Heard> hearing = onLoop(() -> isShownFirst || courier.hasRoomForPaid(payee)
-                    ? offers.make(payee, ref, deadlineMs, offer)
-                    : completedFuture(new Offers.Heard.Nothing(Obstacle.TOO_MANY_MESSAGES)));
-            return hearing.thenApply(heard -> switch (heard) {
-                case Offers.Heard.Nothing(Obstacle why) ->
-                    why.canReject()
-                            ? new Decision.Reject(pay.id(), pay.content(), why)
-                            : new Decision.Wait(pay.id(), why);
-                case Offers.Heard.Said(SignedVerdict verdict) -> {
-                    said.put(position, verdict);
-                    SignedVerdict.Word word = verdict.word();
-                    yield word.accepts()
-                            ? new Decision.Accepted(pay, new AccountId(payee, word.account()), word.payByMs())
-                            : new Decision.Refused(pay.id(), pay.content(), word.code());
-                }
-            });
-        }
-
-        @Override
-        public void settled(int position, Settlement settlement) {
-            Answer answer = settlement.answer();
-            if (!isShownFirst) {
-                var _ = tellOf(position, settlement);
-            }
-            Ticket.Ref ref = refs.get(position);
-            int payee = payments.get(position).payeeBank();
-            if (ref == null || !answer.status().isCertified() || answer.isApplied()) return;
-            loop.post(() -> post.tell(payee, Note.unpaid(ref, answer.height(), answer.index())));
-        }
-
-        private Courier.Telling tellOf(int position, Settlement settlement) {
-            Payment payment = payments.get(position);
-            return courier.tellOf(
-                    settlement, payment.transaction().content(), payment.payeeBank(), null, cuttings.get(position));
-        }
-
-        /// A resend tells again, since the gateway that paid may have been lost.
-        CompletableFuture<List<Settlement>> tellOf(List<Settlement> settlements, Settler settler) {
-            if (isShownFirst) return completedFuture(settlements);
-            List<Courier.Telling> all = IntStream.range(0, payments.size())
-                    .mapToObj(i -> tellOf(i, settlements.get(i)))
-                    .toList();
-            return CompletableFuture.allOf(
-                            all.stream().map(Courier.Telling::over).toArray(CompletableFuture<?>[]::new))
-                    .thenApplyAsync(
-                            _ -> all.stream().map(Courier.Telling::answer).toList(), settler.executor());
-        }
-
-        /// In Base64. Empty unless this request heard one that fits the answer: another gateway may have heard
-        /// otherwise.
-        String verdictBehind(int position, Answer answer) {
-            SignedVerdict verdict = said.get(position);
-            boolean fits = verdict != null
-                    && answer.status().isCertified()
-                    && verdict.word().accepts() == (answer.status() != Status.CANCELLED);
-            return fits
-                    ? Base64.getEncoder().encodeToString(requireNonNull(verdict).encoded())
-                    : "";
-        }
     }
 }

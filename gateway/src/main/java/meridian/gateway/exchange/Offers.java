@@ -2,20 +2,27 @@ package meridian.gateway.exchange;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
 import meridian.gateway.iso.Obstacle;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// The payer's side: the offers that wait for a verdict. They are lost with the gateway, and the bank's system then
 /// sends its message again. It belongs to the exchange's loop.
@@ -33,19 +40,23 @@ final class Offers {
         record Nothing(Obstacle why) implements Heard {}
     }
 
+    /// What an offer asks for. The directory gives the payee and the account, so a resend may have others.
+    record Terms(Ticket.Ref ref, UUID id, AccountId from, int payee, long amount) {}
+
+    /// @param waiting the request that made it, and the resends whose calls are open
     private record Open(
-            Ticket.Ref ref,
-            int payee,
+            Terms terms,
             Letter letter,
             long deadlineMs,
             long endNanos,
             long number,
-            CompletableFuture<Heard> heard) {}
+            List<CompletableFuture<Heard>> waiting) {}
 
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
     private final Map<Ticket.Ref, Open> open = new HashMap<>();
+    private final Map<UUID, List<Terms>> byId = new HashMap<>();
     private final NavigableSet<Open> byEnd =
             new TreeSet<>(Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number));
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
@@ -57,30 +68,52 @@ final class Offers {
         this.post = post;
     }
 
-    /// A resend joins the offer that is open.
-    CompletableFuture<Heard> make(int payee, Ticket.Ref ref, long deadlineMs, byte[] offer) {
-        Open earlier = open.get(ref);
-        if (earlier != null) return earlier.heard;
+    /// What a resend hears of the offer that is open, or null if none is. One with other terms has to wait for its
+    /// end.
+    ///
+    /// @param callEnded completes on the loop. The resend then fails with an [UnavailableException], and nothing
+    ///     here keeps it
+    @Nullable
+    CompletableFuture<Heard> join(Terms terms, CompletionStage<?> callEnded) {
+        Open earlier = open.get(terms.ref);
+        if (earlier == null) return null;
+        if (!earlier.terms.equals(terms)) return nothing(Obstacle.UNDER_WAY);
+        var heard = new CompletableFuture<Heard>();
+        earlier.waiting.add(heard);
+        var _ = callEnded.thenRun(() -> {
+            heard.completeExceptionally(new UnavailableException("its call has ended"));
+            earlier.waiting.removeIf(CompletableFuture::isDone);
+        });
+        return heard;
+    }
+
+    /// For one that cannot [#join].
+    CompletableFuture<Heard> make(Terms terms, long deadlineMs, byte[] offer) {
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
-        if (isSuspended(payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
-        Letter letter = post.isBehind(payee) ? null : post.ask(payee, offer);
+        if (isSuspended(terms.payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
+        Letter letter = post.isBehind(terms.payee) ? null : post.ask(terms.payee, offer);
         if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
+        var heard = new CompletableFuture<Heard>();
         var made = new Open(
-                ref,
-                payee,
+                terms,
                 letter,
                 deadlineMs,
                 loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(deadlineMs - nowMs()),
                 opened++,
-                new CompletableFuture<>());
-        open.put(ref, made);
+                new ArrayList<>(List.of(heard)));
+        open.put(terms.ref, made);
+        byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
         byEnd.add(made);
-        return made.heard;
+        return heard;
+    }
+
+    List<Terms> openUnder(UUID id) {
+        return byId.getOrDefault(id, List.of());
     }
 
     void answered(Line from, SignedVerdict verdict) {
         Open offer = open.get(verdict.word().ref());
-        if (offer == null || offer.payee != from.bank() || !isSignedBy(offer.payee, verdict)) return;
+        if (offer == null || offer.terms.payee != from.bank() || !isSignedBy(from.bank(), verdict)) return;
         post.answered(offer.letter, from);
         close(offer, new Heard.Said(verdict));
     }
@@ -121,13 +154,14 @@ final class Offers {
     }
 
     private void close(Open offer, Heard heard) {
-        open.remove(offer.ref);
+        open.remove(offer.terms.ref);
+        byId.computeIfPresent(offer.terms.id, (_, all) -> all.remove(offer.terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
-        post.withdraw(offer.payee, offer.letter);
-        offer.heard.complete(heard);
+        post.withdraw(offer.terms.payee, offer.letter);
+        List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
     }
 
-    private static CompletableFuture<Heard> nothing(Obstacle why) {
+    static CompletableFuture<Heard> nothing(Obstacle why) {
         return completedFuture(new Heard.Nothing(why));
     }
 }

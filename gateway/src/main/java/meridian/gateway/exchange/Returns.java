@@ -6,12 +6,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import meridian.client.Await;
 import meridian.client.Reasons;
@@ -25,6 +25,8 @@ import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +35,10 @@ final class Returns {
     private static final Duration PAUSE = Duration.ofMillis(50);
     /// For how long a return goes on after its caller has been answered.
     private static final Duration AFTERWARDS = Duration.ofSeconds(20);
-    /// Of the requests that go on, which the server no longer counts once it has answered.
-    private static final int MAX_BYTES = 32 << 20;
-
     private final Gateway gateway;
     private final Loop loop;
     private final Originals originals;
     private final Courier courier;
-    private final Semaphore room = new Semaphore(MAX_BYTES);
 
     Returns(Gateway gateway, Loop loop, Originals originals, Courier courier) {
         this.gateway = gateway;
@@ -55,12 +53,11 @@ final class Returns {
             Translator translator,
             List<Return> returns,
             List<byte[]> cuttings,
+            Allowance allowance,
             Await await,
             Duration timeout) {
-        int weight = cuttings.stream()
-                .mapToInt(each -> each.length + Room.OVERHEAD_BYTES)
-                .sum();
-        if (!room.tryAcquire(weight))
+        Runnable release = allowance.tryHold(cuttings).orElse(null);
+        if (release == null)
             return completedFuture(returns.stream()
                     .map(each -> Settlement.uncertified(each.id(), Status.REFUSED, Reasons.OVERLOADED))
                     .toList());
@@ -85,7 +82,7 @@ final class Returns {
             told.add(all.getLast().thenCompose(Courier.Telling::over));
         }
         var ended = CompletableFuture.allOf(told.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((_, _) -> room.release(weight))
+                .whenComplete((_, _) -> release.run())
                 // Completing a stage early would skip its action.
                 .copy();
         loop.after(timeout, () -> ended.complete(null));
@@ -106,6 +103,8 @@ final class Returns {
         private final byte[] cutting;
         private final long amount;
         private Return.@Nullable Credit credit;
+        /// The id of the payment that it is of, even if it no longer fits that.
+        private @Nullable UUID original;
         /// Then it cannot pay again, so a resend need not read the claims.
         private boolean isUsed;
 
@@ -134,54 +133,80 @@ final class Returns {
                     .thenApply(List::getFirst);
         }
 
-        /// Takes its id from the payment that it means, and gives the credits under that payment's id. If its text
-        /// gives
-        /// another id, that first gets a pointer. So no copy goes elsewhere, whatever is credited later.
-        private CompletableFuture<List<Return.Credit>> identify(List<Return.Credit> credits) {
+        /// Takes its id from the payment that it means, and gives the credits under that payment's id. If its
+        /// text gives another id, that first gets a pointer. So no copy goes elsewhere, whatever is credited
+        /// later.
+        private CompletableFuture<List<Leg>> identify(List<Leg> credits) {
             if (credits.isEmpty()) return completedFuture(credits);
-            return request.settler.firstStored(List.of(sent.id()), timeLeft()).thenCompose(used -> {
-                isUsed = used.isPresent();
-                if (used.isPresent()) return follow(used.get(), credits);
-                List<Return.Credit> fitting = fitting(credits);
-                List<UUID> ids = (fitting.isEmpty() ? credits : fitting)
-                        .stream()
-                                .map(each -> sent.of(each.id()).id())
-                                .distinct()
-                                .toList();
-                if (ids.size() > 1 || ids.contains(sent.id())) return completedFuture(credits);
-                return request.settler
-                        .point(sent.id(), ids.getFirst(), timeLeft())
-                        .thenCompose(_ -> identify(credits));
-            });
+            return request.settler
+                    .firstStored(List.of(sent.id()), timeLeft())
+                    .thenComposeAsync(
+                            used -> {
+                                isUsed = used.isPresent();
+                                if (used.isPresent()) return follow(used.get(), credits);
+                                boolean isRejected = credits.stream()
+                                        .map(this::obstacleTo)
+                                        .allMatch(why -> why != null && why.canReject());
+                                List<UUID> ids = (isRejected ? credits : fitting(credits))
+                                        .stream()
+                                                .map(each -> sent.of(each.id()).id())
+                                                .distinct()
+                                                .toList();
+                                if (ids.size() != 1 || ids.contains(sent.id())) return completedFuture(credits);
+                                return request.settler
+                                        .point(sent.id(), ids.getFirst(), timeLeft())
+                                        .thenCompose(_ -> identify(credits));
+                            },
+                            request.settler.executor());
         }
 
-        private CompletableFuture<List<Return.Credit>> follow(Stored used, List<Return.Credit> credits) {
+        private CompletableFuture<List<Leg>> follow(Stored used, List<Leg> credits) {
             UUID id = requireNonNullElse(used.pointsTo(), used.id());
-            List<Return.Credit> meant = credits.stream()
+            List<Leg> meant = credits.stream()
                     .filter(each -> sent.of(each.id()).id().equals(id))
                     .toList();
-            if (meant.isEmpty() || id.equals(sent.id())) return completedFuture(meant);
-            sent = sent.of(meant.getFirst().id());
+            if (meant.isEmpty()) return completedFuture(meant);
+            original = meant.getFirst().id();
+            if (id.equals(sent.id())) return completedFuture(meant);
+            sent = sent.of(original);
             return identify(meant);
         }
 
-        private List<Return.Credit> fitting(List<Return.Credit> credits) {
-            return credits.stream()
-                    .filter(each -> sent.obstacleTo(each, request.translator) == null)
-                    .toList();
+        private List<Leg> fitting(List<Leg> credits) {
+            return credits.stream().filter(each -> obstacleTo(each) == null).toList();
         }
 
-        private CompletableFuture<Optional<Obstacle>> obstacle(List<Return.Credit> credits) {
-            List<Return.Credit> fitting = fitting(credits);
-            if (fitting.size() == 1) credit = fitting.getFirst();
+        private @Nullable Obstacle obstacleTo(Leg paid) {
+            return paid.isContradicted()
+                    ? Obstacle.CONFLICTING_IDENTIFIERS
+                    : sent.obstacleTo(paid.credit(), request.translator);
+        }
+
+        private CompletableFuture<Optional<Obstacle>> obstacle(List<Leg> credits) {
+            List<Leg> fitting = fitting(credits);
+            if (fitting.size() == 1) {
+                credit = fitting.getFirst().credit();
+                original = credit.id();
+            }
             Obstacle why = sent.obstacleAt(gateway.bank(), request.translator);
             if (why != null) return completedFuture(Optional.of(why));
-            if (credit != null) return isUsed ? completedFuture(Optional.empty()) : claim(credit);
-            if (credits.isEmpty()) return completedFuture(Optional.of(Obstacle.NOT_CREDITED));
-            return completedFuture(Optional.of(
-                    fitting.isEmpty()
-                            ? requireNonNull(sent.obstacleTo(credits.getFirst(), request.translator))
-                            : Obstacle.AMBIGUOUS_ORIGINAL));
+            if (fitting.size() > 1) return completedFuture(Optional.of(Obstacle.AMBIGUOUS_ORIGINAL));
+            if (fitting.size() == 1)
+                return isUsed ? completedFuture(Optional.empty()) : claimUnlessInDoubt(fitting.getFirst());
+            // It is rejected only if no credit leaves a doubt.
+            return completedFuture(credits.stream()
+                    .map(each -> requireNonNull(obstacleTo(each)))
+                    .min(Comparator.comparing(Obstacle::canReject).thenComparing(Obstacle.NOT_THE_PAYING_BANK::equals))
+                    .or(() -> Optional.of(Obstacle.NOT_CREDITED)));
+        }
+
+        /// The debtor of an offer was found by its own bank alone, so this one's directory need not have it.
+        private CompletableFuture<Optional<Obstacle>> claimUnlessInDoubt(Leg paid) {
+            Obstacle doubt = sent.doubtAbout(paid.credit(), request.translator);
+            if (doubt == null) return claim(paid.credit());
+            return originals
+                    .wasOffered(paid, timeLeft())
+                    .thenCompose(wasOffered -> wasOffered ? claim(paid.credit()) : completedFuture(Optional.of(doubt)));
         }
 
         private CompletableFuture<Optional<Obstacle>> claim(Return.Credit paid) {
@@ -192,11 +217,13 @@ final class Returns {
                             : completedFuture(Optional.of(Obstacle.TOO_MANY_MESSAGES)));
         }
 
+        /// The bank that was paid is told, whatever the return would fit by now.
         Courier.Telling tell(Settlement settled) {
-            return credit == null
+            Operation.Transfer stored = settled.stored();
+            AccountId paid = stored != null ? stored.to() : credit == null ? null : credit.from();
+            return paid == null || original == null
                     ? Courier.Telling.ofNothing(settled)
-                    : courier.tellOf(
-                            settled, sent.transaction().content(), credit.from().bank(), credit.id(), cutting);
+                    : courier.tellOf(settled, sent.transaction().content(), paid.bank(), original, cutting);
         }
 
         private CompletableFuture<?> pause() {

@@ -72,6 +72,11 @@ public record SignedVerdict(Word word, TreePath path, Stamp stamp) implements Wr
                 .toList();
     }
 
+    /// That an acceptance names. It is at the bank that signed.
+    public AccountId account() {
+        return new AccountId(stamp.root.payee, word.account);
+    }
+
     /// The caller checks the stamp.
     public boolean isUnderItsStamp() {
         return path.leads(Merkle.leaf(word.encoded()), stamp.root.words);

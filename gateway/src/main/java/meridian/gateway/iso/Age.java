@@ -4,11 +4,9 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentRegister;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +28,7 @@ record Age(long earliestMs, long latestMs, LocalDate day, boolean isFlagged) {
         long earliest = Long.MIN_VALUE;
         long latest = Long.MAX_VALUE;
         try {
-            var stamp = DateTimeFormatter.ISO_DATE_TIME.parseBest(
-                    identity.created(), OffsetDateTime::from, LocalDateTime::from);
+            var stamp = Period.parse(identity.created());
             if (stamp instanceof LocalDateTime local) {
                 earliest = millis(local.atZone(zone == null ? FARTHEST_EAST : zone));
                 latest =
@@ -43,6 +40,10 @@ record Age(long earliestMs, long latestMs, LocalDate day, boolean isFlagged) {
             // A stamp that is missing, or is no time, can mean any.
         }
         return new Age(earliest, latest, identity.day(), identity.isFlagged());
+    }
+
+    boolean hasStamp() {
+        return latestMs != Long.MAX_VALUE;
     }
 
     /// Unless it shows that it is newer.

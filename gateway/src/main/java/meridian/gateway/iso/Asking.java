@@ -26,4 +26,7 @@ public interface Asking {
 
     /// What became of one that it may have asked about.
     default void settled(int position, Settlement settlement) {}
+
+    /// Nothing of the request goes on any more. That can be long after its caller was answered.
+    default void ended() {}
 }

@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.OptionalLong;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,17 @@ public record ByBank(
     /// Every zone's offset is a multiple of it.
     private static final long QUARTER_MS = Duration.ofMinutes(15).toMillis();
 
-    /// From when the limit runs. A resend has the same stamp, and so the same deadline. A stamp with no offset is read
-    /// in whichever zone makes it recent. If none does, or it lies far ahead, the limit runs from now.
-    long startOf(Identity identity, long nowMs) {
+    /// From when the limit runs. A resend has the same stamp, and so the same deadline. A stamp with no offset is
+    /// read in whichever zone makes it recent. If none does, or it lies far ahead, the limit runs from now. It is
+    /// empty if the stamp is no time, since the message may then be of any age.
+    OptionalLong startOf(Identity identity, long nowMs) {
+        if (identity.created().isEmpty()) return OptionalLong.of(nowMs);
         Age age = Age.of(identity, zone);
-        if (age.earliestMs() > nowMs + SKEW_MS || age.latestMs() == Long.MAX_VALUE) return nowMs;
+        return age.hasStamp() ? OptionalLong.of(startOf(age, nowMs)) : OptionalLong.empty();
+    }
+
+    private static long startOf(Age age, long nowMs) {
+        if (age.earliestMs() > nowMs + SKEW_MS) return nowMs;
         if (age.earliestMs() == age.latestMs()) return Math.max(0, age.latestMs());
         long aheadMs = Math.floorMod(age.earliestMs() - nowMs + SKEW_MS, QUARTER_MS) - SKEW_MS;
         return aheadMs <= SKEW_MS && nowMs + aheadMs <= age.latestMs() ? nowMs + aheadMs : nowMs;

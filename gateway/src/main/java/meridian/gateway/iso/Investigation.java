@@ -1,15 +1,15 @@
 package meridian.gateway.iso;
 
 import java.util.List;
-import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.wire.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /// A camt.056 or camt.029. It goes to another bank as it is, and moves nothing.
 ///
-/// @param sender its `Assgnr`, which is empty if that is no agent
+/// @param sender its `Assgnr`, or null if that is no agent
 /// @param xml in UTF-8, without its envelope
-public record Investigation(Agent sender, Agent receiver, Bytes xml) {
+public record Investigation(@Nullable Agent sender, Agent receiver, Bytes xml) {
     /// Reads the one message of a document.
     ///
     /// @throws Invalid naming the cause
@@ -26,7 +26,7 @@ public record Investigation(Agent sender, Agent receiver, Bytes xml) {
         }
         String namespace = message.at("Assgnmt").getFirst().namespace();
         return new Investigation(
-                RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(new Agent("", "", "")),
+                RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(null),
                 RouteTerms.agentAt(message, "Assgnmt", "Assgne", "Agt")
                         .orElseThrow(() -> missing("Assgnmt/Assgne/Agt")),
                 new Bytes(Posted.letterSized(Posted.write(sent.type(), namespace, sent.kind(), message.children()))));
@@ -52,14 +52,14 @@ public record Investigation(Agent sender, Agent receiver, Bytes xml) {
 
     /// Whether each agent that it gives is some bank's.
     public boolean hasKnownAgents(Translator translator) {
-        return Stream.of(sender, receiver).allMatch(translator::knows);
+        return (sender == null || translator.knows(sender)) && translator.knows(receiver);
     }
 
     /// The bank that is to get it from this one.
     ///
     /// @throws Invalid if there is none, or it is another bank's to send
     public int receiverFrom(int bank, Translator translator) {
-        if (!sender.isEmpty() && bankOf(sender, "Assgnr", translator) != bank)
+        if (sender != null && bankOf(sender, "Assgnr", translator) != bank)
             throw new Invalid(403, Obstacle.FOREIGN_ACCOUNT.label(), "Assgnr is another bank");
         return bankOf(receiver, "Assgne", translator);
     }

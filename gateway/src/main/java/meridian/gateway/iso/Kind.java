@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
@@ -36,6 +37,12 @@ public enum Kind {
     /// Such as `pacs.008`.
     public String type() {
         return type;
+    }
+
+    /// Whether an `OrgnlMsgNmId` may mean it, in any version and with or without its dots. An empty one does.
+    public boolean mayBe(String quoted) {
+        return Identity.nameIn(quoted).isEmpty()
+                || quoted.replace(".", "").toLowerCase(Locale.ROOT).startsWith(type.replace(".", ""));
     }
 
     /// Of one that moves money.

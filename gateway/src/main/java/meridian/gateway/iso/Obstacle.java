@@ -65,6 +65,16 @@ public enum Obstacle {
     TOO_MANY_MESSAGES(0, "", false),
     /// Several banks have paid under the id that a return quotes, and it names none of them.
     AMBIGUOUS_ORIGINAL(0, "", false),
+    /// Not all that a message quotes is of one payment.
+    CONFLICTING_IDENTIFIERS(0, "", false),
+    /// The payment has another amount or currency than is quoted.
+    OTHER_AMOUNT(0, "", false),
+    /// A verdict or a return names an account, and the directory does not say which that is.
+    UNKNOWN_ACCOUNT(0, "", false),
+    /// Likewise an agent.
+    UNKNOWN_BANK(0, "", false),
+    /// It waits for the payee's verdict, or for its certificate.
+    UNDER_WAY(0, "", false),
     /// Too much waits for verdicts already, of that bank or in all.
     TOO_MANY_OFFERS(0, "", false);
 

@@ -18,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 /// @param date its settlement date, or else when it was made
 /// @param place its `OrgnlClrSysRef`
 public record Original(
-        String messageId, String type, References references, Agent debtorAgent, String date, String place) {
+        String messageId,
+        String type,
+        References references,
+        Agent debtorAgent,
+        String date,
+        String place,
+        Particulars particulars) {
     private static final Pattern PLACE = Pattern.compile("([1-9][0-9]{0,17})/([0-9]{1,9})");
 
     /// In the ledger's order.
@@ -45,7 +51,8 @@ public record Original(
                         .map(MessageReader::dayOf)
                         .findFirst()
                         .orElse(""),
-                transaction.id("OrgnlClrSysRef"));
+                transaction.id("OrgnlClrSysRef"),
+                Particulars.in(transaction));
     }
 
     static References referencesIn(Element transaction) {
@@ -67,39 +74,50 @@ public record Original(
     ///
     /// @throws Invalid if it has neither one nor a place
     public List<UUID> ids(Roster founders) {
-        if (!references.uetr().isEmpty()) return List.of(UUID.fromString(references.uetr()));
-        var identity = new Identity(
-                null, MessageReader.identifiers(messageId, references), 1, debtorAgent, debtorAgent, date, "", false);
-        boolean isWhole = identity.isNamed() ? !date.isEmpty() && !debtorAgent.isEmpty() : !messageId.isEmpty();
-        if (isWhole)
-            return Stream.of(identity.id(founders), identity.formerId())
-                    .distinct()
-                    .toList();
-        if (placeInLedger().isPresent()) return List.of();
+        UUID id = id();
+        if (id != null) return List.of(id);
+        List<UUID> derived = derivedIds(founders);
+        if (!derived.isEmpty() || placeInLedger().isPresent()) return derived;
+
         throw Pacs008.malformed(
                 null,
                 "a TxInf names no payment; give OrgnlUETR, or OrgnlTxId with the payment's settlement date and"
                         + " OrgnlTxRef/DbtrAgt, or its ClrSysRef as OrgnlClrSysRef");
     }
 
-    /// With a UETR, that alone counts.
+    /// The one that it gives outright, or null.
+    public @Nullable UUID id() {
+        return references.uetr().isEmpty() ? null : UUID.fromString(references.uetr());
+    }
+
+    /// Those that it would have with no UETR. Empty unless all that makes them is quoted.
+    public List<UUID> derivedIds(Roster founders) {
+        var identity = new Identity(
+                null, MessageReader.identifiers(messageId, references), 1, debtorAgent, debtorAgent, date, "", false);
+        boolean isWhole = identity.isNamed() ? !date.isEmpty() && !debtorAgent.isEmpty() : !messageId.isEmpty();
+        return isWhole
+                ? Stream.of(identity.id(founders), identity.formerId())
+                        .distinct()
+                        .toList()
+                : List.of();
+    }
+
+    /// Any other `OrgnlClrSysRef` is its sender's own.
     public Optional<Place> placeInLedger() {
         Matcher parts = PLACE.matcher(place);
-        return parts.matches() && references.uetr().isEmpty()
+        return parts.matches()
                 ? Optional.of(new Place(Long.parseLong(parts.group(1)), Integer.parseInt(parts.group(2))))
                 : Optional.empty();
     }
 
-    /// Whether only a `TxId` names it, which several transactions may have, with a UETR or with none.
-    public boolean isByTxId() {
-        return references.uetr().isEmpty()
-                && placeInLedger().isEmpty()
-                && !Identity.nameIn(references.transaction()).isEmpty();
+    /// Several transactions may have one `TxId`, with a UETR or with none.
+    public boolean hasTxId() {
+        return !Identity.nameIn(references.transaction()).isEmpty();
     }
 
-    /// Unless it quotes another place. Two banks may use one id.
-    public boolean mayBeAt(Place found) {
-        return placeInLedger().stream().allMatch(found::equals);
+    /// The same with nothing but this id for a name, and its place.
+    Original under(UUID id) {
+        return new Original("", type, new References("", "", "", id.toString()), debtorAgent, "", place, particulars);
     }
 
     /// The id of its return with this `RtrId`. With none, the return's `MsgId` stands in, as it does for a `TxId`.

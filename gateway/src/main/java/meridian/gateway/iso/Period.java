@@ -2,8 +2,12 @@ package meridian.gateway.iso;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -18,7 +22,7 @@ public record Period(long fromMs, long untilMs, long unclearFromMs) {
     private static final String EARLIEST_OFFSET = "+14:00";
     private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
     private static final Pattern BEYOND_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
-    private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-])");
+    private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-]|$)");
     private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MAX_VALUE);
     private static final Period UNCLEAR = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MIN_VALUE);
 
@@ -74,13 +78,19 @@ public record Period(long fromMs, long untilMs, long unclearFromMs) {
         return offset.find() ? Optional.of(ZoneOffset.of(offset.group())) : Optional.empty();
     }
 
-    /// The schema also allows any number of decimals, and 24:00:00 for the end of a day.
     private static long millis(String dateTime) {
-        String plain = BEYOND_NANOS.matcher(dateTime).replaceFirst("");
-        Matcher endOfDay = END_OF_DAY.matcher(plain);
-        OffsetDateTime time = endOfDay.find()
-                ? OffsetDateTime.parse(endOfDay.replaceFirst("T00:00:00")).plusDays(1)
-                : OffsetDateTime.parse(plain);
-        return time.toInstant().toEpochMilli();
+        return OffsetDateTime.from(parse(dateTime)).toInstant().toEpochMilli();
+    }
+
+    /// An [OffsetDateTime], or a [LocalDateTime] if it has no offset. The schema also allows any number of
+    /// decimals, and 24:00:00 for the end of a day.
+    ///
+    /// @throws DateTimeException if it is neither
+    static Temporal parse(String dateTime) {
+        Matcher endOfDay = END_OF_DAY.matcher(BEYOND_NANOS.matcher(dateTime).replaceFirst(""));
+        int days = endOfDay.find() ? 1 : 0;
+        var time = (Temporal) DateTimeFormatter.ISO_DATE_TIME.parseBest(
+                endOfDay.replaceFirst("T00:00:00"), OffsetDateTime::from, LocalDateTime::from);
+        return time.plus(days, ChronoUnit.DAYS);
     }
 }

@@ -77,9 +77,10 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
     ///
     /// @throws Invalid unless it has one transaction
     public Message soleTransfer() {
-        Message message = recast().document.messages().getFirst();
-        if (message.transactions().size() > 1) throw Pacs008.tooMany();
-        return message;
+        List<Message> messages = recast().document.messages();
+        if (messages.isEmpty()) throw Pacs008.malformed(null, "the document holds no ISO 20022 message");
+        if (messages.size() > 1 || messages.getFirst().transactions().size() > 1) throw Pacs008.tooMany();
+        return messages.getFirst();
     }
 
     /// For each transaction, its message in UTF-8 with it alone and with the same [Content]. Its payee's bank thus sees

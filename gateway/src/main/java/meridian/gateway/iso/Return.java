@@ -15,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param transaction see [Recast]
 /// @param name its `RtrId`, or empty
-/// @param account what it gives as `RtrChain/CdtrAcct/Id/Othr/Id`, or empty
 public record Return(
-        UUID id, Message message, Message.Transaction transaction, String name, Original original, String account) {
+        UUID id,
+        Message message,
+        Message.Transaction transaction,
+        String name,
+        Original original,
+        ReturnParties parties) {
     /// The payment that a bank was credited.
     public record Credit(UUID id, AccountId from, AccountId to, long amount) {}
 
@@ -29,6 +33,8 @@ public record Return(
         for (int i = 0; i < recast.payments().size(); i++) {
             Message message = recast.document().messages().get(i);
             List<Element> group = recast.payments().get(i).at("OrgnlGrpInf");
+            Element header =
+                    recast.payments().get(i).holding(recast.payments().get(i).at("GrpHdr"));
             Iterator<Message.Transaction> transactions = message.transactions().iterator();
             for (Element each : recast.payments().get(i).at(Kind.RETURN.transaction())) {
                 Message.Transaction read = transactions.next();
@@ -40,7 +46,14 @@ public record Return(
                         read,
                         name,
                         original,
-                        each.text("RtrChain", "CdtrAcct", "Id", "Othr", "Id")));
+                        new ReturnParties(
+                                RouteTerms.settlingAgent(each, header, "InstgAgt")
+                                        .orElse(null),
+                                RouteTerms.settlingAgent(each, header, "InstdAgt")
+                                        .orElse(null),
+                                RouteTerms.customerAt(each, "RtrChain", "Dbtr"),
+                                RouteTerms.customerAt(each, "RtrChain", "Cdtr"),
+                                original.particulars().debtor())));
             }
         }
         return all;
@@ -49,7 +62,7 @@ public record Return(
     /// With the id that it has however it names this payment.
     public Return of(UUID payment) {
         UUID own = Original.idOfReturn(payment.toString(), name, message.id());
-        return new Return(own, message, transaction, name, original, account);
+        return new Return(own, message, transaction, name, original, parties);
     }
 
     /// Whether its text alone gives its id. Otherwise that may come from the payment that it finds.
@@ -70,20 +83,26 @@ public record Return(
 
     /// What stops it at this bank whatever its original is, or null.
     public @Nullable Obstacle obstacleAt(int bank, Translator translator) {
-        Agent sender = transaction.route().payerAgent();
-        if (!sender.isEmpty() && translator.bankOf(sender) != bank)
+        Agent sender = parties.sender();
+        if (sender != null && translator.bankOf(sender) != bank)
             return translator.bankOf(sender) < 0 ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.OTHER_PAYER;
         if (transaction.identity().isFlagged() && Identity.nameIn(name).isEmpty()) return Obstacle.POSSIBLE_DUPLICATE;
         return translator.obstacleIn(message, transaction);
     }
 
-    /// Whether it names another bank or account than paid.
+    /// Null unless it names another bank, account or amount than this payment has.
     public @Nullable Obstacle obstacleTo(Credit credit, Translator translator) {
-        Agent receiver = transaction.route().payeeAgent();
-        if (!receiver.isEmpty() && translator.bankOf(receiver) != credit.from.bank())
-            return Obstacle.NOT_THE_PAYING_BANK;
-        AccountId named = translator.router().inLedgerSpelling(account);
-        return named == null || named.equals(credit.from) ? null : Obstacle.NOT_THE_PAYING_ACCOUNT;
+        Obstacle why = parties.obstacleTo(credit, translator);
+        if (why != null) return why;
+        return original.particulars()
+                        .mayHaveAmount(credit.amount, translator.payers().genesis())
+                ? null
+                : Obstacle.OTHER_AMOUNT;
+    }
+
+    /// Null unless it names a recipient whom the directory does not have.
+    public @Nullable Obstacle doubtAbout(Credit credit, Translator translator) {
+        return parties.doubtAbout(credit, original.id() == null && original.hasTxId(), translator);
     }
 
     /// Only the bank that was credited can return, and no earlier release has. So it has no agent or date by which

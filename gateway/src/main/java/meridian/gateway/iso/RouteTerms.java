@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 /// malformed: earlier releases paid messages without reading them, and those must still get their status. One that is
 /// too long, or given twice with two values, becomes a text that names nothing.
 final class RouteTerms {
-    private static final String UNREADABLE = "(unreadable)";
+    static final String UNREADABLE = "(unreadable)";
     private static final String NOT_PROVIDED = "NOTPROVIDED";
     private static final String COVERED = "COVE";
     private static final int MAX_LENGTH = 256;
@@ -92,6 +92,30 @@ final class RouteTerms {
         var terms = new RouteTerms();
         for (Element agent : parent.at(path)) terms.keepAll(agent, "GrpHdr/InstgAgt");
         return terms.isAbsent(GROUP_INSTRUCTING) ? Optional.empty() : Optional.of(terms.agent(GROUP_INSTRUCTING));
+    }
+
+    /// The `InstgAgt` or `InstdAgt` of a transaction, or else of its message's header.
+    static Optional<Agent> settlingAgent(Element transaction, Element message, String role) {
+        return agentAt(transaction, role).or(() -> agentAt(message, "GrpHdr", role));
+    }
+
+    /// A customer as a part of any message gives it.
+    ///
+    /// @param part such as `OrgnlTxRef`
+    /// @param role `Dbtr` or `Cdtr`
+    static Customer customerAt(Element transaction, String part, String role) {
+        var terms = new RouteTerms();
+        for (Element agent : transaction.at(part, role + "Agt")) terms.keepAll(agent, "CdtTrfTxInf/CdtrAgt");
+        List<Element> accounts = transaction.at(part, role + "Acct");
+        for (Element account : accounts) terms.keepAll(account, "CdtTrfTxInf/CdtrAcct");
+        List<Element> ibans = transaction.at(part, role + "Acct", "Id", "IBAN");
+        List<Element> numbers = transaction.at(part, role + "Acct", "Id", "Othr", "Id");
+        String iban = ibans.isEmpty() ? "" : ibans.getFirst().text();
+        String number = numbers.isEmpty() ? "" : numbers.getFirst().text();
+        boolean isClear = accounts.isEmpty() || (ibans.size() + numbers.size() == 1 && !(iban + number).isEmpty());
+        return isClear
+                ? terms.customer(iban, number.equals(NOT_PROVIDED) ? "" : number, CREDITOR_AGENT, CREDITOR_ACCOUNT)
+                : terms.customer("", UNREADABLE, CREDITOR_AGENT, CREDITOR_ACCOUNT);
     }
 
     private void keepAll(Element element, String path) {

@@ -83,6 +83,23 @@ public record Router(Directory directory, String currency) {
         return namesAnotherThan(paid.bank(), customer.agent()) ? Match.OTHER : Match.UNLISTED;
     }
 
+    /// Null if nothing here gives one. It may be at another bank than this.
+    ///
+    /// @param settling the agent that settles for the customer
+    @Nullable
+    AccountId accountOf(Customer customer, Agent settling, int bank) {
+        return find(customer, settling, bank).account;
+    }
+
+    /// Whether two spellings may be of one agent: both give one bank, or else they share an identifier.
+    boolean isSame(Agent one, Agent other) {
+        if (bankOf(one) >= 0 && bankOf(other) >= 0) return bankOf(one) == bankOf(other);
+        if (!one.bic().isEmpty() && !other.bic().isEmpty()) return one.bic().equals(other.bic());
+        return one.members().stream()
+                .anyMatch(member ->
+                        other.members().stream().anyMatch(its -> its.id().equals(member.id())));
+    }
+
     /// Negative unless its identifiers name exactly one bank.
     public int bankOf(Agent agent) {
         AgentTable table = directory.agents();

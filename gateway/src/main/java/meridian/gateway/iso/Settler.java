@@ -37,8 +37,7 @@ public record Settler(
         @Nullable ZoneId zone,
         LongSupplier nanoTime,
         Executor executor) {
-    /// Pending: it waits for the payee's verdict, or for its certificate.
-    private static final String UNDER_WAY = "under_way";
+    private static final String UNDER_WAY = Obstacle.UNDER_WAY.label();
 
     /// By what a gateway has proven so far.
     public static Payers payersAt(Gateway gateway) {
@@ -59,11 +58,14 @@ public record Settler(
             List<Instruction> instructions, Asking asking, Await await, Duration timeout, CompletionStage<?> patience) {
         boolean makesOffers = !asking.equals(Asking.NOBODY);
         var begun = new AtomicReference<Attempt>();
-        CompletableFuture<List<Settlement>> answer =
-                run(instructions, Rejecting.ALL, makesOffers, await, timeout, attempt -> {
+        CompletableFuture<List<Settlement>> answer = completedFuture(instructions)
+                .thenCompose(all -> run(all, Rejecting.ALL, makesOffers, await, timeout, attempt -> {
                     begun.set(attempt);
                     return attempt.askAndSettle(asking);
-                });
+                }))
+                .whenComplete((_, _) -> asking.ended())
+                // Completing a stage early would skip its action.
+                .copy();
         var _ = patience.thenRunAsync(
                 () -> {
                     Attempt attempt = begun.get();
@@ -81,6 +83,13 @@ public record Settler(
     /// The answer where a read of the ledger has failed.
     public static Settlement unavailable(UUID id, Throwable failure) {
         return Attempt.unavailable(id, failure);
+    }
+
+    /// The reason, if a read has failed only because an id has no outcome yet, or none that is still known.
+    public static Optional<String> whyStillOpen(Throwable failure) {
+        return failure.getCause() instanceof LedgerCalls.StillOpen open
+                ? Optional.of(open.answer().reason())
+                : Optional.empty();
     }
 
     /// What a return needs before it is settled: see [Claims]. It fails as a [Gateway]'s read does.

@@ -1,31 +1,40 @@
 package meridian.gateway.iso;
 
-import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.gateway.iso.Message.References;
 import meridian.protocol.agent.AgentKey;
-import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /// One transaction of a pacs.028.
 ///
-/// @param asked its `InstdAgt`, which may be empty
-/// @param amount what it quotes as the original's, or null
+/// @param asking its `InstgAgt`, or null
+/// @param asked its `InstdAgt`, or null
 public record StatusRequest(
-        Original original, Agent asked, @Nullable BigDecimal amount) {
-    /// Pending: this bank has not used the id. The payment may be under way, or may never have been sent.
-    private static final String NOT_SETTLED = "not_settled";
+        Original original, @Nullable Agent asking, @Nullable Agent asked) {
+    /// Pending: the id is not used. The payment may be under way, or may never have been sent.
+    public static final String NOT_SETTLED = "not_settled";
+
     /// Pending: likewise, or it has a UETR that the request leaves out, and may be paid.
     private static final String UNKNOWN_WITHOUT_UETR = "unknown_without_uetr";
-    /// Pending: the id has been used for another amount than the one that is quoted.
-    private static final String OTHER_AMOUNT = "other_amount";
 
-    private static final int MAX_AMOUNT_LENGTH = 40;
+    /// Between which banks the payment is, by the request's agents.
+    ///
+    /// @param other the bank that is not the one that asks, or [#ANY]
+    /// @param mayBeOwn whether the bank that asks may be the payer
+    /// @param mayBeOthers whether the other may
+    /// @param hasStranger whether it is addressed to an agent of no known bank, such as a clearing system
+    public record Sides(int other, boolean mayBeOwn, boolean mayBeOthers, boolean hasStranger) {
+        public static final int ANY = -1;
+    }
 
     /// One for each `TxInf`.
     ///
@@ -34,85 +43,115 @@ public record StatusRequest(
     public static List<StatusRequest> allIn(Element message, String bank) {
         if (message.at("TxInf").isEmpty()) throw Pacs008.malformed(null, "the pacs.028 has no TxInf");
         List<Element> group = message.at("OrgnlGrpInf");
-        Agent asking =
-                RouteTerms.agentAt(message, "GrpHdr", "InstgAgt").orElse(new Agent("", AgentKey.NAMED + bank, ""));
-        Agent asked = RouteTerms.agentAt(message, "GrpHdr", "InstdAgt").orElse(new Agent("", "", ""));
-        return message.at("TxInf").stream()
-                .map(each -> new StatusRequest(
-                        Original.in(
-                                each,
-                                group,
-                                RouteTerms.agentAt(each, "InstgAgt").orElse(asking)),
-                        RouteTerms.agentAt(each, "InstdAgt").orElse(asked),
-                        amountIn(each.text("OrgnlTxRef", "IntrBkSttlmAmt"))))
-                .toList();
+        Element header = message.holding(message.at("GrpHdr"));
+        var requests = new ArrayList<StatusRequest>();
+        for (Element each : message.at("TxInf")) {
+            Optional<Agent> asking = RouteTerms.settlingAgent(each, header, "InstgAgt");
+            Original original = Original.in(each, group, asking.orElse(new Agent("", AgentKey.NAMED + bank, "")));
+            original.particulars().requirePlainAmounts();
+            requests.add(new StatusRequest(
+                    original,
+                    asking.orElse(null),
+                    RouteTerms.settlingAgent(each, header, "InstdAgt").orElse(null)));
+        }
+        return requests;
     }
 
-    private static @Nullable BigDecimal amountIn(String text) {
-        if (text.isEmpty()) return null;
-        if (text.length() <= MAX_AMOUNT_LENGTH && MessageReader.isDecimal(text)) return new BigDecimal(text);
-        throw Pacs008.malformed(null, "OrgnlTxRef/IntrBkSttlmAmt is not a plain number such as 1250.00");
+    /// Whether it asks about a message that moves money. The ledger knows nothing of any other.
+    public boolean isAboutMoney() {
+        return Stream.of(Kind.PAYMENT, Kind.BANK_TRANSFER, Kind.RETURN).anyMatch(kind -> kind.mayBe(original.type()));
     }
 
-    /// The ids that it may mean. A return is quoted as its report has it.
+    /// Whether it says that it is about this kind of message.
+    public boolean isAbout(Kind kind) {
+        return !Identity.nameIn(original.type()).isEmpty() && kind.mayBe(original.type());
+    }
+
+    /// What to look for. A return is quoted as its report has it.
     ///
     /// @throws Invalid if it names nothing
-    public List<UUID> ids(Roster founders) {
-        References quoted = original.references();
-        if (!original.type().startsWith(Kind.RETURN.type())) return original.ids(founders);
-        if (quoted.uetr().isEmpty())
+    public Original subject(Roster founders) {
+        if (!isAbout(Kind.RETURN)) {
+            var _ = original.ids(founders);
+            return original;
+        }
+        if (original.id() == null)
             throw Pacs008.malformed(null, "a return is asked for with its payment's OrgnlUETR; or send it again");
-        String name = quoted.transaction().isEmpty() ? quoted.instruction() : quoted.transaction();
-        return List.of(
-                original.idOfReturn(name, original.messageId(), founders),
-                original.idOfReturn("", original.messageId(), founders));
+        References quoted = original.references();
+        String name = original.hasTxId() ? quoted.transaction() : quoted.instruction();
+        return original.under(original.idOfReturn(name, original.messageId(), founders));
     }
 
-    /// Whether the payment may have a UETR, and so another id than those that are quoted.
-    public boolean mayLackUetr() {
-        return original.references().uetr().isEmpty()
-                && original.placeInLedger().isEmpty();
+    /// Where a pacs.008 with its UETR was rejected, if that only announced a cover. Null if it can mean none.
+    public @Nullable UUID announcementId() {
+        UUID id = original.id();
+        return id != null && Kind.PAYMENT.mayBe(original.type()) ? Ids.ofAnnouncement(id) : null;
+    }
+
+    /// Whether each agent that it gives is some bank's.
+    public boolean hasKnownAgents(Translator translator) {
+        return (asking == null || translator.knows(asking)) && (asked == null || translator.knows(asked));
+    }
+
+    /// Null if its agents do not tell. A payment's own agents give its direction, where it quotes them.
+    public @Nullable Sides sidesAt(int bank, Translator translator) {
+        int from = asking == null ? bank : translator.bankOf(asking);
+        int to = asked == null ? bank : translator.bankOf(asked);
+        if (from != bank) return from >= 0 && to == bank ? new Sides(from, false, true, false) : null;
+        if (to < 0) return asking == null ? null : new Sides(Sides.ANY, true, true, true);
+        int debtors = bankOf(original.particulars().debtor(), translator);
+        int creditors = bankOf(original.particulars().creditor(), translator);
+        if (to == bank) return new Sides(creditors == bank ? bank : Sides.ANY, true, false, false);
+        return new Sides(to, debtors != to && creditors != bank, debtors != bank && creditors != to, false);
+    }
+
+    /// Of a return, they may be its own parties or its payment's.
+    private int bankOf(Customer party, Translator translator) {
+        return party.hasNoAgent() || isAbout(Kind.RETURN) ? Sides.ANY : translator.bankOf(party.agent());
+    }
+
+    /// Whether it quotes a debtor whose account is known to be another than this.
+    public boolean namesAnotherThan(AccountId debited, Translator translator) {
+        Customer debtor = original.particulars().debtor();
+        if (!debtor.hasAccount() || isAbout(Kind.RETURN)) return false;
+        AccountId named = translator.router().accountOf(debtor, translator.agentOf(debited.bank()), debited.bank());
+        return named != null && named.bank() == debited.bank() && !named.equals(debited);
     }
 
     /// By what this bank's id holds.
-    public Pacs002.Entry answer(Stored stored, SaltKeys keys, Genesis genesis) {
-        Answer outcome = stored.outcome();
-        Verdict verdict = switch (stored.operation()) {
-            case Operation.Transfer _ -> Verdict.of(outcome);
+    public static Verdict verdictOf(Stored stored, SaltKeys keys) {
+        return switch (stored.operation()) {
+            case Operation.Transfer _ -> Verdict.of(stored.outcome());
             case Operation.Cancel cancel
             when stored.pointsTo() == null && !Seal.onlyHeldAPlace(cancel.reference()) ->
                 Verdict.of(Answer.uncertified(Status.CANCELLED, keys.reasonIn(cancel.reference())));
             default -> Verdict.pending(Settlement.CONTENT_NOT_COMPARED);
         };
-        long moved = stored.operation() instanceof Operation.Transfer transfer ? transfer.amount() : 0;
-        return answer(stored.id(), verdict, moved, stored.place(), genesis);
     }
 
-    /// By what any bank's id holds.
-    ///
-    /// @param moved the amount of the transfer under that id, or 0 if there is none
-    public Pacs002.Entry answer(UUID id, Verdict verdict, long moved, Original.Place place, Genesis genesis) {
-        boolean isOther =
-                amount != null && moved > 0 && amount.compareTo(BigDecimal.valueOf(moved, genesis.decimals())) != 0;
-        return entry(id, isOther && !verdict.isRejection() ? Verdict.pending(OTHER_AMOUNT) : verdict, place);
+    /// Whether the payment may have a UETR, and so another id than those that are quoted.
+    public boolean mayLackUetr() {
+        return original.id() == null && original.placeInLedger().isEmpty();
     }
 
-    public Pacs002.Entry unsettled(@Nullable UUID id) {
-        return entry(id, Verdict.pending(mayLackUetr() ? UNKNOWN_WITHOUT_UETR : NOT_SETTLED), new Original.Place(0, 0));
+    /// Of a payment that is not found.
+    public String whyUnsettled() {
+        return mayLackUetr() ? UNKNOWN_WITHOUT_UETR : NOT_SETTLED;
     }
 
-    public Pacs002.Entry ambiguous(UUID id) {
-        return entry(id, Verdict.pending(Obstacle.AMBIGUOUS_ORIGINAL.label()), new Original.Place(0, 0));
+    public Pacs002.Entry pending(@Nullable UUID id, String reason) {
+        return answer(id, Verdict.pending(reason), new Original.Place(0, 0), "");
     }
 
-    private Pacs002.Entry entry(@Nullable UUID id, Verdict verdict, Original.Place place) {
+    /// The note is for people, and may be empty.
+    public Pacs002.Entry answer(@Nullable UUID id, Verdict verdict, Original.Place place, String note) {
         return new Pacs002.Entry(
                 id,
                 original.messageId(),
                 original.type().isEmpty() ? Kind.PAYMENT.type() : original.type(),
                 original.references(),
                 verdict,
-                List.of(),
+                List.of(note),
                 "",
                 place.height(),
                 place.index(),

@@ -2,16 +2,32 @@ package meridian.gateway.iso;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
 
 /// What a bank's own system says, in a pacs.002, of a payment that is offered to it. Text that it leaves out is empty.
 ///
 /// @param ref its `AcctSvcrRef`
 /// @param code the reason of a rejection, or empty if it accepts
-/// @param account its `OrgnlTxRef/CdtrAcct/Id/Othr/Id`
-public record SystemVerdict(String ref, String messageId, References references, String code, String account) {
+/// @param type its `OrgnlMsgNmId`
+/// @param date its `OrgnlTxRef/IntrBkSttlmDt`
+/// @param agents its `InstgAgt` and `InstdAgt`, as far as it gives them
+public record SystemVerdict(
+        String ref,
+        String messageId,
+        References references,
+        String code,
+        String type,
+        String date,
+        List<Agent> agents,
+        Particulars particulars) {
     public static final String TYPE = "pacs.002";
 
     private static final String REPORT = "FIToFIPmtStsRpt";
@@ -25,9 +41,10 @@ public record SystemVerdict(String ref, String messageId, References references,
         var verdicts = new ArrayList<SystemVerdict>();
         for (Element report : message.name().equals(REPORT) ? List.of(message) : message.at(REPORT)) {
             List<Element> groups = report.at("OrgnlGrpInfAndSts");
+            Element header = report.holding(report.at("GrpHdr"));
             List<Element> transactions = report.at("TxInfAndSts");
             for (Element each : transactions.isEmpty() ? groups : transactions)
-                verdicts.add(of(each, groups.size() == 1 ? groups.getFirst() : each));
+                verdicts.add(of(each, groups.size() == 1 ? groups.getFirst() : each, header));
         }
         if (verdicts.isEmpty()) throw malformed("the pacs.002 has no TxInfAndSts");
         return verdicts;
@@ -37,17 +54,91 @@ public record SystemVerdict(String ref, String messageId, References references,
         return code.isEmpty();
     }
 
-    private static SystemVerdict of(Element said, Element group) {
-        String ownMessageId = said.id("OrgnlGrpInf", "OrgnlMsgId");
+    /// Whether each agent and the debtor's account, as far as it gives them, are those of an offer. Systems differ
+    /// on which of the two banks instructs a verdict, so either may.
+    ///
+    /// @param router is asked only about what is spelled otherwise than in the offer
+    public boolean hasPartiesOf(Route offer, Supplier<Router> router) {
+        BiPredicate<Agent, Agent> isSame =
+                (one, other) -> one.equals(other) || router.get().isSame(one, other);
+        Customer debtor = particulars.debtor();
+        Customer creditor = particulars.creditor();
+        return agents.stream()
+                        .allMatch(each -> each.equals(offer.payeeAgent())
+                                || isSame.test(each, offer.payerAgent())
+                                || isSame.test(each, offer.payeeAgent()))
+                && (debtor.hasNoAgent()
+                        || isSame.test(debtor.agent(), offer.debtor().agent())
+                        || isSame.test(debtor.agent(), offer.payerAgent()))
+                && (creditor.hasNoAgent()
+                        || isSame.test(creditor.agent(), offer.creditor().agent())
+                        || isSame.test(creditor.agent(), offer.payeeAgent()))
+                && (!debtor.hasAccount() || debtor.repeatsAccountOf(offer.debtor()));
+    }
+
+    /// The account of this bank that its `CdtrAcct` stands for. Null unless there is exactly one.
+    ///
+    /// @param shown the one that the offer would credit
+    public @Nullable AccountId accountFor(Route offer, @Nullable AccountId shown, int bank, Translator translator) {
+        Customer named = particulars.creditor();
+        Router router = translator.router();
+        AccountId spelled = router.inLedgerSpelling(named.number());
+        if (spelled != null && spelled.bank() == bank) return spelled;
+        if (shown != null && repeatsAccountOf(offer)) return shown;
+        // With no agent, a number may be the bank's own, or of the agent that the offer has.
+        List<AccountId> found = Stream.of(
+                        translator.agentOf(bank), offer.creditor().agent())
+                .map(agent -> router.accountOf(named, agent, bank))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return found.size() == 1 && found.getFirst().bank() == bank ? found.getFirst() : null;
+    }
+
+    public boolean repeatsAccountOf(Route offer) {
+        return particulars.creditor().repeatsAccountOf(offer.creditor());
+    }
+
+    private static SystemVerdict of(Element said, Element group, Element header) {
+        Element original = said.id("OrgnlGrpInf", "OrgnlMsgId").isEmpty()
+                ? group
+                : said.at("OrgnlGrpInf").getFirst();
         String status = said.text("TxSts").isEmpty() ? group.text("GrpSts") : said.text("TxSts");
         if (!ACCEPTING.contains(status) && !status.equals(Verdict.REJECTED))
             throw malformed("a verdict's TxSts is ACCP or RJCT");
+        Particulars particulars = Particulars.in(said);
+        particulars.requirePlainAmounts();
         return new SystemVerdict(
                 said.id("AcctSvcrRef"),
-                ownMessageId.isEmpty() ? group.id("OrgnlMsgId") : ownMessageId,
+                original.id("OrgnlMsgId"),
                 Original.referencesIn(said),
                 ACCEPTING.contains(status) ? "" : codeIn(said.at("StsRsnInf").isEmpty() ? group : said),
-                said.text("OrgnlTxRef", "CdtrAcct", "Id", "Othr", "Id"));
+                original.id("OrgnlMsgNmId"),
+                MessageReader.dayOf(said.text("OrgnlTxRef", "IntrBkSttlmDt")),
+                Stream.of("InstgAgt", "InstdAgt")
+                        .flatMap(role -> RouteTerms.settlingAgent(said, header, role).stream())
+                        .toList(),
+                particulars);
+    }
+
+    /// Whether each identifier that it gives, other than a `ref`, is that of an offer.
+    public boolean hasIdentifiersOf(Kind kind, String offersMessageId, References offer, String settlementDate) {
+        return kind.mayBe(type)
+                && (references.uetr().isEmpty() || references.uetr().equalsIgnoreCase(offer.uetr()))
+                && agrees(messageId, offersMessageId)
+                && agrees(references.transaction(), offer.transaction())
+                && agrees(references.instruction(), offer.instruction())
+                && agrees(references.endToEnd(), offer.endToEnd())
+                && (settlementDate.isEmpty() || agrees(date, MessageReader.dayOf(settlementDate)));
+    }
+
+    private static boolean agrees(String given, String own) {
+        return nameIn(given).isEmpty() || nameIn(given).equals(nameIn(own));
+    }
+
+    /// An identifier as it is compared. Empty if it only fills the place of one.
+    public static String nameIn(String identifier) {
+        return Identity.nameIn(identifier);
     }
 
     /// The ledger has room for the first reason, in four characters.

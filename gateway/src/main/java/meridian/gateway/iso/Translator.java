@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import meridian.gateway.iso.Instruction.Twins;
 import meridian.gateway.iso.Message.Transaction;
+import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.genesis.Genesis;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +59,16 @@ public record Translator(
         return router().bankOf(agent);
     }
 
+    Agent agentOf(int bank) {
+        return new Agent("", AgentKey.NAMED + payers.roster().nameOfBank(bank), "");
+    }
+
     boolean knows(Agent agent) {
         return agent.isEmpty() || bankOf(agent) >= 0;
     }
 
-    Router router() {
+    /// Today's.
+    public Router router() {
         return routerOn(AgentRegister.dayOf(nowMs));
     }
 
@@ -97,6 +104,13 @@ public record Translator(
                         routerOn.apply(transaction.identity().day()),
                         byBank);
         Period period = route.limit(transaction.period(), instantLimit);
+        if (byBank != null) {
+            OptionalLong startMs = byBank.startOf(transaction.identity(), nowMs);
+            period = new Period(
+                    period.fromMs(),
+                    Math.min(period.untilMs(), startMs.orElse(nowMs) + instantLimit.toMillis()),
+                    startMs.isPresent() ? period.unclearFromMs() : Long.MIN_VALUE);
+        }
         long amount = amountOf(transaction, payers.genesis());
         Obstacle obstacle = obstacleIn(message, transaction, period, amount, routed.obstacle());
         var instruction = new Instruction(
@@ -108,11 +122,7 @@ public record Translator(
                 routed.from(),
                 routed.to(),
                 amount,
-                byBank == null
-                        ? period.untilMs()
-                        : Math.min(
-                                period.untilMs(),
-                                byBank.startOf(transaction.identity(), nowMs) + instantLimit.toMillis()),
+                period.untilMs(),
                 obstacle);
         int formerBank = debtorsBank >= 0
                 ? debtorsBank

@@ -3,6 +3,7 @@ package meridian.testkit.http;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A pacs.028 gets what the ledger holds, at any gateway.
@@ -99,7 +101,7 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
         String unfunded = withoutUetr(withBothNames(randomUUID(), name, 19, "8000"));
         if (isRejectedFirst) {
             assertEquals("RJCT AM04", sendUnasked("B03", unfunded));
-            assertEquals("RJCT AM04", send("B03", pacs028(byTxId(name))));
+            assertEquals("PDNG rejected_without_uetr", send("B03", pacs028(byTxId(name))));
         }
         UUID id = randomUUID();
         assertEquals("ACSC", sendUnasked("B03", withBothNames(id, name, 19, "8")));
@@ -119,6 +121,122 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
         var _ = next("B02", "pacs.008", id);
         wipeTheGateway();
 
-        assertEquals("PDNG ambiguous_original", send("B03", pacs028(byTxId("T20"))));
+        assertEquals("PDNG rejected_without_uetr", send("B03", pacs028(byTxId("T20"))));
+    }
+
+    private String openOffer(UUID id, String from, String to, String amount) throws Exception {
+        String sent = pacs008("M", transaction(id, from, to, amount))
+                .replace(STAMP, Instant.now().toString());
+        ledger.awaitServing(GATEWAY);
+        SmallLedger.await(
+                "an open offer",
+                () -> ledger.asBank(from.substring(0, 3), "/v1/messages?timeout_ms=50", sent)
+                        .text()
+                        .contains("under_way"));
+        var _ = next(to.substring(0, 3), "pacs.008", id);
+        return sent;
+    }
+
+    private static String ofType(String type) {
+        return tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlMsgNmId", type));
+    }
+
+    /// The leg onward is paid, declined, or rejected by a cancel.
+    @ParameterizedTest
+    @CsvSource({"5, PDNG not_settled", "5000, PDNG not_settled", "0, PDNG ambiguous_original"})
+    void theLegOnwardNeverAnswersForALegThatIsStillOnOffer(String onward, String status) throws Exception {
+        UUID id = randomUUID();
+        String sent = openOffer(id, "B01-21", "B02-21", "5");
+        var _ = pay(id, "B02-21", "B03-21", onward);
+        String incoming = quote(id) + agent("InstdAgt", "B01");
+
+        assertEquals(status, send("B02", pacs028(incoming)));
+        assertEquals("PDNG unknown_bank", send("B02", pacs028(quote(id) + agent("InstdAgt", "B77"))));
+        assertEquals(
+                "PDNG unknown_bank",
+                send("B02", pacs028(quote(id) + agent("InstgAgt", "B02") + agent("InstdAgt", "B77"))));
+
+        var _ = send("B02", verdict(id, "RJCT", ""));
+        assertEquals("RJCT MS03", send("B01", sent));
+        var _ = next("B02", "pacs.002", id);
+        assertEquals(
+                "RJCT MS03, RJCT MS03",
+                send(
+                        "B02",
+                        pacs028(
+                                incoming + tag("OrgnlTxRef", agent("DbtrAgt", "B01")),
+                                quote(id) + agent("InstgAgt", "B01") + agent("InstdAgt", "B02"))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thePayeesCentUnderItsUetrNeverSettlesAPayment(boolean isSealed) throws Exception {
+        UUID id = randomUUID();
+        String sent = openOffer(id, "B01-22", "B02-22", "900");
+        String cent = "{'id':'%s','from':'B02-22','to':'B01-22','amount':'0.01'}"
+                .formatted(id)
+                .replace('\'', '"');
+        if (isSealed) assertEquals(id, pay(id, "B02-22", "B01-22", "0.01"));
+        else assertEquals("applied", post("B02", "/v1/transfers", cent).field("status"));
+        String own = quote(id) + agent("InstdAgt", "B02");
+
+        assertEquals(isSealed ? "PDNG ambiguous_original" : "PDNG not_settled", send("B01", pacs028(own)));
+
+        var _ = send("B02", verdict(id, "RJCT", ""));
+        assertEquals("RJCT MS03", send("B01", sent));
+        assertEquals(
+                "RJCT MS03, RJCT MS03, RJCT MS03",
+                send(
+                        "B01",
+                        pacs028(
+                                id,
+                                own + tag("OrgnlTxRef", tag("IntrBkSttlmAmt", 900)),
+                                own + tag("OrgnlTxRef", agent("DbtrAgt", "B01")))));
+    }
+
+    @Test
+    void aRequestWithNoUetrHearsOfARejectionOnlyByItsPlace() throws Exception {
+        String copy = pacs008("M23", transaction(randomUUID(), "B03-23", "B02-23", "8"));
+        String rejected = post("B03", "/v1/pacs.008", withoutUetr(copy).replace(">8<", ">8000<"))
+                .text();
+        assertEquals("ACSC", sendUnasked("B03", copy));
+        String byMessage = rejected.replaceFirst("(?s).*(<OrgnlGrpInf>.*)<TxSts>.*", "$1");
+        String place = tag(
+                "OrgnlClrSysRef",
+                select(rejected, "pacs.002.001.10", "//ClrSysRef", ".").getFirst());
+
+        assertEquals("PDNG rejected_without_uetr, RJCT AM04", send("B03", pacs028(byMessage, byMessage + place)));
+    }
+
+    @Test
+    void aStatusIsOnlyOfTheKindOfMessageAndTheMoneyThatWereAskedAbout() throws Exception {
+        UUID id = pay(randomUUID(), "B01-24", "B02-24", "5");
+        assertEquals("ACSC", send("B02", pacs004("M", part("", id, "1"))));
+
+        assertEquals(
+                "PDNG not_a_payment, PDNG other_amount, ACSC",
+                send(
+                        "B01",
+                        pacs028(
+                                ofType("camt.056.001.08") + quote(id),
+                                quote(id) + tag("OrgnlTxRef", "<IntrBkSttlmAmt Ccy='USD'>5</IntrBkSttlmAmt>"),
+                                ofType("pacs.008.001.08") + quote(id))));
+        String ofReturn = ofType("pacs.004.001.10") + quote(id);
+        assertEquals("ACSC, PDNG not_settled", send("B02", pacs028(ofReturn, ofReturn + tag("OrgnlTxId", "unsent"))));
+    }
+
+    @Test
+    void anAnnouncementIsRejectedAndNeverSettledByItsCover() throws Exception {
+        UUID id = randomUUID();
+        assertEquals(
+                "RJCT AG03",
+                sendUnasked(
+                        "B03",
+                        pacs008("M", transaction(id, "B03-25", "B02-25", "8")).replace("CLRG", "COVE")));
+        String both = pacs028(ofType("pacs.008.001.08") + quote(id), ofType("pacs.009.001.08") + quote(id));
+
+        assertEquals("RJCT AG03, PDNG not_settled", send("B03", both));
+        assertEquals("ACSC", send("B03", pacs009(id, "B03-25")));
+        assertEquals("PDNG ambiguous_original, ACSC", send("B03", both));
     }
 }

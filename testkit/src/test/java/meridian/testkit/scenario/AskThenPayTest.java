@@ -253,13 +253,17 @@ class AskThenPayTest {
     }
 
     @Test
-    void anOverdueOfferLeavesNoDoubtWhatAVerdictByUetrMeans() {
+    void aVerdictByUetrThatMayMeanAnOverdueOfferAcceptsNoOther() {
         var _ = overdue();
         SimGateway other = consortium.bank(2).gateway();
         var twin = new Offer(2, offer.id());
         String copy = systems.pacs008(twin, PAYEE, 5);
         systems.send(other, twin, copy, LONG, _ -> {});
-        systems.judge(payee, next(payee, Delivery.Offered.class).ticket(), "", "the bank's own");
+        Ticket second = next(payee, Delivery.Offered.class).ticket();
+        String byUetr = "<FIToFIPmtStsRpt>" + accepting("OrgnlUETR", offer.id().toString()) + "</FIToFIPmtStsRpt>";
+        List<Pacs002.Entry> said = await(then -> systems.judge(payee, byUetr, then));
+        assertEquals(Verdict.pending("ambiguous_payment"), said.getFirst().verdict());
+        systems.judge(payee, second, "");
 
         assertEquals(Verdict.PAID, sendAndWait(other, twin, copy));
         payer.start();

@@ -1,0 +1,183 @@
+package meridian.gateway.exchange;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.Obstacle;
+import meridian.gateway.iso.Original;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Settlement;
+import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.StatusRequest;
+import meridian.gateway.iso.StatusRequest.Sides;
+import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/// Answers a bank's pacs.028. It gathers every [Leg] that a request may mean, settled or on offer, and gives a final
+/// status only if one is left that agrees with all that the request says.
+record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, Desk desk, Verdicts verdicts) {
+    /// Pending: it asks about a message that moves no money, such as a recall.
+    private static final String NOT_A_PAYMENT = "not_a_payment";
+
+    /// Pending: what has these identifiers and no UETR is rejected. A copy with a UETR has them too, and can be
+    /// paid.
+    private static final String REJECTED_WITHOUT_UETR = "rejected_without_uetr";
+
+    /// Any thread may call it. It fails as a [Gateway]'s read does.
+    CompletableFuture<Pacs002.Entry> of(
+            StatusRequest request, Settler settler, Translator translator, Duration timeout) {
+        if (!request.isAboutMoney()) return completedFuture(request.pending(null, NOT_A_PAYMENT));
+        Roster founders = gateway.genesis().roster();
+        Original subject = request.subject(founders);
+        UUID id = subject.ids(founders).stream().findFirst().orElse(null);
+        Sides sides = request.sidesAt(gateway.bank(), translator);
+        if (sides == null) return completedFuture(request.pending(id, Obstacle.UNKNOWN_BANK.label()));
+        var search = new Search(request, id, sides, settler, translator, timeout);
+        return originals
+                .legsOf(subject, search::settledUnder, timeout)
+                .thenCompose(search::withOpenOffers)
+                .thenCombineAsync(search.announcement(), search::answer, settler.executor())
+                .exceptionallyCompose(failure -> Settler.whyStillOpen(failure)
+                        .map(reason -> completedFuture(request.pending(id, reason)))
+                        .orElseGet(() -> failedFuture(failure)));
+    }
+
+    private final class Search {
+        private final StatusRequest request;
+        private final @Nullable UUID id;
+        private final Sides sides;
+        private final Settler settler;
+        private final Translator translator;
+        private final Duration timeout;
+        private final int bank = gateway.bank();
+
+        Search(
+                StatusRequest request,
+                @Nullable UUID id,
+                Sides sides,
+                Settler settler,
+                Translator translator,
+                Duration timeout) {
+            this.request = request;
+            this.id = id;
+            this.sides = sides;
+            this.settler = settler;
+            this.translator = translator;
+            this.timeout = timeout;
+        }
+
+        CompletableFuture<List<Leg>> settledUnder(List<UUID> ids, boolean isTxId) {
+            CompletableFuture<List<Leg>> inFeed =
+                    sides.mayBeOthers() || isTxId ? originals.inFeed(ids, isTxId, timeout) : completedFuture(List.of());
+            return ownUnder(ids)
+                    .thenCombine(inFeed, (own, others) -> between(Stream.concat(own.stream(), others.stream())));
+        }
+
+        CompletableFuture<List<Leg>> announcement() {
+            UUID aside = request.announcementId();
+            return ownUnder(aside == null ? List.of() : List.of(aside));
+        }
+
+        private CompletableFuture<List<Leg>> ownUnder(List<UUID> ids) {
+            return settler.firstStored(sides.mayBeOwn() ? ids : List.of(), timeout)
+                    .thenApply(found ->
+                            found.map(own -> Leg.of(own, StatusRequest.verdictOf(own, settler.keys()), bank)).stream()
+                                    .toList());
+        }
+
+        /// A cancel may be that of the leg onward, while the leg to this bank is on offer at another of its
+        /// gateways. So that offer gets the time to come here too.
+        CompletableFuture<List<Leg>> withOpenOffers(List<Leg> settled) {
+            UUID under = id;
+            if (under == null || request.original().placeInLedger().isPresent()) return completedFuture(settled);
+            boolean isInDoubt = sides.mayBeOthers()
+                    && settled.size() == 1
+                    && settled.getFirst().payee() < 0;
+            return CompletableFuture.supplyAsync(
+                    () -> between(Stream.of(
+                                    settled.stream(),
+                                    offers.openUnder(under).stream()
+                                            .map(own -> Leg.ofOpenOffer(bank, under, own.payee(), own.amount())),
+                                    desk.openUnder(under).stream()
+                                            .map(its -> Leg.ofOpenOffer(its.ticket.payer(), under, bank, its.amount)),
+                                    // One may have ended meanwhile.
+                                    sides.mayBeOthers()
+                                            ? desk.credits().fatesOf(under).stream()
+                                                    .map(fate -> Leg.of(fate, bank))
+                                            : Stream.<Leg>of())
+                            .flatMap(legs -> legs)),
+                    task -> loop.after(isInDoubt ? verdicts.arrivalNanos() : 0, task));
+        }
+
+        /// Those that are between the request's banks, in its direction.
+        private List<Leg> between(Stream<Leg> legs) {
+            boolean isAny = sides.other() == Sides.ANY;
+            return Leg.distinct(legs.filter(leg -> leg.payer() == bank
+                    ? sides.mayBeOwn() && (isAny || leg.payee() < 0 || leg.payee() == sides.other())
+                    : sides.mayBeOthers() && (isAny || leg.payer() == sides.other())));
+        }
+
+        Pacs002.Entry answer(List<Leg> found, List<Leg> announcement) {
+            List<Leg> legs = Stream.concat(
+                            found.stream(),
+                            announcement.stream()
+                                    .filter(_ -> found.isEmpty()
+                                            || request.isAbout(Kind.PAYMENT)
+                                            || request.original()
+                                                    .placeInLedger()
+                                                    .isPresent())
+                                    .filter(leg -> request.original().placeInLedger().stream()
+                                            .allMatch(leg.place()::equals)))
+                    .toList();
+            List<Leg> fitting = legs.stream().filter(leg -> whyNot(leg) == null).toList();
+            if (legs.isEmpty()) return request.pending(id, request.whyUnsettled());
+            if (fitting.isEmpty()) return request.pending(id, requireNonNull(whyNot(legs.getFirst())));
+            if (sides.hasStranger() && fitting.stream().anyMatch(leg -> leg.payer() != bank))
+                return request.pending(id, Obstacle.UNKNOWN_BANK.label());
+            Leg leg = fitting.getFirst();
+            boolean mayMeanCover = announcement.contains(leg)
+                    && !request.isAbout(Kind.PAYMENT)
+                    && request.original().placeInLedger().isEmpty();
+            if (fitting.size() > 1 || mayMeanCover) return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
+            Verdict verdict = leg.verdict();
+            if (!verdict.isRejection() || !request.mayLackUetr())
+                return request.answer(leg.id(), verdict, leg.place(), "");
+            return request.answer(
+                    leg.id(),
+                    Verdict.pending(REJECTED_WITHOUT_UETR),
+                    leg.place(),
+                    "with no UETR it was rejected with " + verdict.code() + ", but a copy with a UETR can be paid");
+        }
+
+        /// Null if the request may mean it. Any bank can send a plain transfer under any id, so another's
+        /// counts only if the request says more of it than the id.
+        private @Nullable String whyNot(Leg leg) {
+            Original quoted = request.original();
+            AccountId from = leg.from();
+            if (leg.isContradicted() || (from != null && request.namesAnotherThan(from, translator)))
+                return Obstacle.CONFLICTING_IDENTIFIERS.label();
+            // The bank's own rejection holds for any amount, since the id is used up.
+            boolean isOwnRejection = leg.payer() == bank && leg.verdict().isRejection() && !sides.mayBeOthers();
+            if (leg.amount() > 0
+                    && !isOwnRejection
+                    && !quoted.particulars().mayHaveAmount(leg.amount(), gateway.genesis()))
+                return Obstacle.OTHER_AMOUNT.label();
+            boolean saysMore = !sides.mayBeOwn()
+                    || quoted.placeInLedger().isPresent()
+                    || !quoted.particulars().sums().isEmpty();
+            return leg.isSealed() || saysMore ? null : Settlement.CONTENT_NOT_COMPARED;
+        }
+    }
+}

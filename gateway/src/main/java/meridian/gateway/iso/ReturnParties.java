@@ -1,0 +1,79 @@
+package meridian.gateway.iso;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.List;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
+
+/// Whom a return says that it is from and for. Its money goes back the way it came in any case, so these can only show
+/// that it quotes the wrong payment.
+///
+/// @param sender its `InstgAgt`, or null
+/// @param receiver its `InstdAgt`, or null
+/// @param debtor of its `RtrChain`
+/// @param creditor likewise
+/// @param formerDebtor of its `OrgnlTxRef`
+public record ReturnParties(
+        @Nullable Agent sender, @Nullable Agent receiver, Customer debtor, Customer creditor, Customer formerDebtor) {
+    /// Null unless it is known to name others than the two of this payment, or cannot be read.
+    @Nullable
+    Obstacle obstacleTo(Return.Credit credit, Translator translator) {
+        int payer = credit.from().bank();
+        if (receiver != null ? translator.bankOf(receiver) != payer : isAtAnotherThan(payer, creditor, translator))
+            return Obstacle.NOT_THE_PAYING_BANK;
+        // The payer may have passed the payment on. An InstdAgt says so.
+        if (receiver == null && isAtAnotherThan(payer, formerDebtor, translator))
+            return Obstacle.CONFLICTING_IDENTIFIERS;
+        for (Customer recipient : List.of(creditor, formerDebtor)) {
+            AccountId named = accountOf(recipient, receiver, payer, translator);
+            if (named != null && !named.equals(credit.from())) return Obstacle.NOT_THE_PAYING_ACCOUNT;
+            if (named == null && isMisspelled(recipient, translator)) return Obstacle.UNKNOWN_ACCOUNT;
+        }
+        AccountId debited = accountOf(debtor, sender, credit.to().bank(), translator);
+        return debited == null || debited.equals(credit.to()) ? null : Obstacle.CONFLICTING_IDENTIFIERS;
+    }
+
+    /// Null unless it names a recipient whom the directory does not have.
+    ///
+    /// @param isAgentProven whether the payment was found by its debtor's agent
+    @Nullable
+    Obstacle doubtAbout(Return.Credit credit, boolean isAgentProven, Translator translator) {
+        for (Customer recipient : List.of(creditor, formerDebtor)) {
+            if (recipient.hasAccount()) {
+                if (accountOf(recipient, receiver, credit.from().bank(), translator) == null)
+                    return Obstacle.UNKNOWN_ACCOUNT;
+            } else if (receiver == null
+                    && !isAgentProven
+                    && !recipient.hasNoAgent()
+                    && translator.bankOf(recipient.agent()) < 0) {
+                return Obstacle.UNKNOWN_BANK;
+            }
+        }
+        return null;
+    }
+
+    private static boolean isAtAnotherThan(int bank, Customer customer, Translator translator) {
+        int named = customer.hasNoAgent() ? bank : translator.bankOf(customer.agent());
+        return named >= 0 && named != bank;
+    }
+
+    /// An agent elsewhere cannot hide an IBAN of this bank, or an account in its spelling.
+    private static @Nullable AccountId accountOf(
+            Customer customer, @Nullable Agent settling, int bank, Translator translator) {
+        if (!customer.hasAccount()) return null;
+        Router router = translator.router();
+        AccountId named = router.accountOf(customer, requireNonNullElse(settling, translator.agentOf(bank)), bank);
+        if (named != null) return named;
+        AccountId anywhere = customer.iban().isEmpty()
+                ? router.inLedgerSpelling(customer.number())
+                : router.directory().accountWithIban(customer.iban());
+        return anywhere != null && anywhere.bank() == bank ? anywhere : null;
+    }
+
+    private static boolean isMisspelled(Customer customer, Translator translator) {
+        String compact = Identifiers.compact(customer.number());
+        return customer.number().equals(RouteTerms.UNREADABLE)
+                || (!compact.equals(customer.number()) && translator.router().inLedgerSpelling(compact) != null);
+    }
+}
