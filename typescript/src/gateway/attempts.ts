@@ -1,9 +1,12 @@
+import { UsedIds } from "./used-ids.js";
+
 /**
- * Which ids may still apply. A refusal speaks only for its own attempt, since another copy may be in a socket or in
- * the bank's other gateway. So an id is refused only if every attempt at it was.
+ * Which ids have applied or still may. A refusal speaks only for its own attempt, since another copy may be in a socket
+ * or in the bank's other gateway. So an id is refused only if every attempt at it was.
  */
 export class Attempts {
   readonly #unrefused = new Map<string, number>();
+  readonly #used = new UsedIds();
 
   /** An attempt is about to leave. Until it is refused it may apply, also if its answer never comes. */
   begin(id: string): void {
@@ -15,13 +18,14 @@ export class Attempts {
     this.#add(id, -1);
   }
 
-  /** The id is forgotten, so that memory does not grow with history. */
-  certified(id: string): void {
+  /** The id has a final answer, which no later refusal takes back. */
+  used(id: string): void {
+    this.#used.add(id.toLowerCase());
     this.#unrefused.delete(id.toLowerCase());
   }
 
-  mayApply(id: string): boolean {
-    return this.#unrefused.has(id.toLowerCase());
+  mayBeUsed(id: string): boolean {
+    return this.#unrefused.has(id.toLowerCase()) || this.#used.mayHave(id.toLowerCase());
   }
 
   #add(id: string, change: number): void {

@@ -13,7 +13,16 @@ import { Attempts } from "./attempts.js";
 import { FEED_START, type FeedPage, feedPage, queryFrom, type Report, reportIn } from "./feed.js";
 import { type Floor, floorOf } from "./floor.js";
 import { decides, type HoldState, holdSchema, type Position } from "./hold.js";
-import { type FeedPosition, GatewayError, jsonOf, LONGEST_WAIT_MS, type Query, type Reply, request } from "./http.js";
+import {
+  type FeedPosition,
+  failureSchema,
+  GatewayError,
+  jsonOf,
+  LONGEST_WAIT_MS,
+  type Query,
+  type Reply,
+  request,
+} from "./http.js";
 import { Messages } from "./messages.js";
 import { plainAccount, settles, type Transfer } from "./transfer.js";
 
@@ -94,15 +103,17 @@ function serves(reply: Reply): boolean {
   return !outcomes.some(({ reason }) => UNSERVED.has(reason ?? ""));
 }
 
-/** The ids of a write that this attempt has not sent. */
-function unsentAmong(ids: string[], { status, text }: Reply): string[] {
-  if (status >= 400 && status < 500) return ids;
-  if (ids.length === 0 || !text.startsWith("[")) return [];
+/** What a reply says of each id of a write. Only a gateway's own 4xx says that a whole request was turned away. */
+function statusesOf(ids: string[], { status, text }: Reply): string[] {
+  if (ids.length === 0 || !/^[[{]/.test(text)) return [];
+  const json = parseJson(text);
+  if (status >= 400 && status < 500 && failureSchema.safeParse(json).success) return ids.map(() => "refused");
+  const outcome = z.object({ status: z.string() });
   const outcomes = z
-    .array(z.object({ status: z.string() }))
+    .array(outcome)
     .length(ids.length)
-    .safeParse(parseJson(text)).data;
-  return ids.filter((_, position) => UNSENT.has(outcomes?.[position]?.status ?? ""));
+    .safeParse(Array.isArray(json) ? json : ids.map(() => json)).data;
+  return outcomes?.map((each) => each.status) ?? [];
 }
 
 const shed = (): Uncertified => ({ status: "refused", reason: "overloaded" });
@@ -115,7 +126,8 @@ function ifShed(call: Promise<unknown>, refusal: unknown): Promise<unknown> {
   });
 }
 
-const UNSENT = new Set(["refused", "unknown", "conflict", "invalid", "expired"]);
+const UNSENT = new Set(["refused", "unknown", "invalid"]);
+const FINAL = new Set(["applied", "declined", "cancelled", "conflict", "expired"]);
 
 const UNSERVED = new Set([
   "no_quorum",
@@ -187,12 +199,7 @@ export class Gateway {
     const call = this.#call(this.#deadline(), "POST", "transfers", { await: wait }, transfers, ids);
     const answer = await ifShed(call, ids.map(shed));
     const outcomes = shaped(z.array(z.union([uncertifiedSchema, toldSchema])).length(ids.length), answer);
-    for (const [position, outcome] of outcomes.entries()) {
-      if ("certificate" in outcome) {
-        this.#attempts.certified(`${ids[position]}`);
-        this.#told(outcome.height);
-      }
-    }
+    for (const outcome of outcomes) if ("certificate" in outcome) this.#told(outcome.height);
     return outcomes.map((outcome, position) => this.#ofAllAttempts(`${ids[position]}`, outcome));
   }
 
@@ -200,7 +207,7 @@ export class Gateway {
   async cancel(id: string): Promise<ProvenReceipt | Uncertified> {
     const path = `transfers/${encodeURIComponent(id)}/cancel`;
     const until = this.#deadline();
-    const call = this.#call(until, "POST", path, this.#knowing({ receipts: "true" }));
+    const call = this.#call(until, "POST", path, this.#knowing({ receipts: "true" }), undefined, [id]);
     return this.#ofAllAttempts(id, await this.#outcome(until, id, await ifShed(call, shed())));
   }
 
@@ -306,7 +313,7 @@ export class Gateway {
 
   #ofAllAttempts<T extends ProvenReceipt | Told>(id: string, outcome: T | Uncertified): T | Uncertified {
     if (outcome.status !== "refused" && outcome.status !== "unknown") return outcome;
-    if (!this.#attempts.mayApply(id)) return outcome;
+    if (!this.#attempts.mayBeUsed(id)) return outcome;
     return { status: "pending", reason: outcome.reason };
   }
 
@@ -314,7 +321,7 @@ export class Gateway {
     const receipt = verifyReceipt(json, this.#options.genesis, this.#epochs);
     const isOwn = receipt.id === id.toLowerCase() && receipt.bank === this.#options.bank;
     check(isOwn, `the receipt is for ${receipt.id} of ${receipt.bank}`);
-    this.#attempts.certified(id);
+    this.#attempts.used(id);
     return this.#accept(receipt, json);
   }
 
@@ -359,7 +366,7 @@ export class Gateway {
     return performance.now() + (this.#options.timeoutMs ?? 10_000);
   }
 
-  /** `paying` are the ids that the call may pay. */
+  /** `paying` are the ids that the call may use. */
   async #call(
     until: number,
     method: string,
@@ -374,7 +381,10 @@ export class Gateway {
       async (url, signal) => {
         for (const id of paying) this.#attempts.begin(id);
         const got = await request(url, this.#options.token, call, signal);
-        for (const id of unsentAmong(paying, got)) this.#attempts.refused(id);
+        for (const [position, status] of statusesOf(paying, got).entries()) {
+          if (UNSENT.has(status)) this.#attempts.refused(`${paying[position]}`);
+          if (FINAL.has(status)) this.#attempts.used(`${paying[position]}`);
+        }
         return got;
       },
       serves,

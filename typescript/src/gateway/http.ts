@@ -76,7 +76,7 @@ export async function request(url: string, token: string, call: Call, unwanted?:
   }
 }
 
-const failureSchema = z.object({ error: z.string(), message: z.string() });
+export const failureSchema = z.object({ error: z.string(), message: z.string() });
 const restartedSchema = z.object({ error: z.literal("restarted"), from_height: z.bigint(), restarts: z.bigint() });
 const asOfSchema = z.object({ as_of: z.bigint() });
 

@@ -123,8 +123,7 @@ test("the height of any answer is a floor, also that of a 404", async (t) => {
 
 test("a gateway that cannot know an id's fate is not taken to have refused the id", async (t) => {
   const unknown = `[{"status": "unknown", "reason": "no_quorum", "scope": "attempt"}]`;
-  const gateway = gatewaySaying(t, [applied(vector("valid/transfer.json")), unknown]);
-  await gateway.pay([transfer]);
+  const gateway = gatewaySaying(t, [unknown]);
   assert.equal((await gateway.pay([transfer]))[0]?.status, "unknown");
 });
 

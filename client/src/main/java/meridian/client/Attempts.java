@@ -16,12 +16,14 @@ public final class Attempts {
     /// Takes one attempt's answer, and returns the [#answer] of all.
     public Answer answered(Answer answer) {
         if (answer.status().isTurnedAway()) unrefused--;
-        if (latest.status().isOpen()) latest = answer;
+        boolean isFirstCertified =
+                answer.status().isCertified() && !latest.status().isCertified();
+        if (latest.status().isOpen() || isFirstCertified) latest = answer;
         return answer();
     }
 
-    /// The first final answer. Without one it is `REFUSED` or `UNKNOWN` if none of these attempts can apply, and
-    /// otherwise `PENDING`.
+    /// The first certified answer, or else the first final one. Without one it is `REFUSED` or `UNKNOWN` if none of
+    /// these attempts can apply, and otherwise `PENDING`.
     public Answer answer() {
         return unrefused > 0 ? latest.besideOpenAttempt() : latest;
     }
