@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
@@ -83,6 +84,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Departure departure;
     final OwnActs acts;
     volatile Lineage lineage;
+    final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
     private final Environment environment;
     private final Loop loop;
@@ -162,6 +164,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         forks.witness().leave();
         feedPace.releaseAll();
         failReads();
+        inbox.endRunning();
+        stopped.complete(null);
     }
 
     private void receive(Peer.Node from, ClientMessage message) {

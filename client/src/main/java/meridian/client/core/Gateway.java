@@ -28,6 +28,7 @@ import meridian.client.Turn;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
+import meridian.client.core.trust.Floor;
 import meridian.client.core.write.Inbox;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Write;
@@ -110,8 +111,9 @@ public final class Gateway implements Receiver {
         this.basis = basis;
     }
 
-    /// The same gateway, for a caller whose `minHeight` is the highest height that it has seen anywhere. Its reads hold
-    /// at that height or above and need no quorum. With a `minHeight` of 0 they are confirmed as usual.
+    /// The same gateway, for a caller whose `minHeight` is the highest height that it has seen elsewhere. Its reads
+    /// need no quorum, and are below neither that nor any answer of this gateway. With a `minHeight` of 0 they are
+    /// confirmed as usual.
     public Gateway withOwnFloor() {
         return hasOwnFloor ? this : new Gateway(this, true, hasCaller, basis);
     }
@@ -348,7 +350,10 @@ public final class Gateway implements Receiver {
                 timeout,
                 deadline -> engine.reads
                         .whileLive(() -> engine.receipts.at(height, index, deadline))
-                        .thenCompose(receipt -> engine.rosters.named(receipt, deadline)));
+                        .thenCompose(receipt -> {
+                            if (hasCaller) engine.floor.give(height);
+                            return engine.rosters.named(receipt, deadline);
+                        }));
     }
 
     /// An account's state, or that it does not exist.
@@ -434,6 +439,7 @@ public final class Gateway implements Receiver {
         long deadline = deadlineNanos(timeout);
         // An empty write comes back once the loop has taken those before it.
         var over = new CompletableFuture<GatewayStatus>();
+        var _ = engine.stopped.thenRun(() -> over.complete(status()));
         var _ = submit(new byte[0], timeout)
                 .thenRun(() -> loop.post(() -> {
                     var _ = engine.departure.begin(deadline).thenRun(() -> over.complete(status()));
@@ -486,6 +492,11 @@ public final class Gateway implements Receiver {
         engine.forks.witness().disconnected(peer);
     }
 
+    private Floor.Reader reader() {
+        if (!hasOwnFloor) return Floor.Reader.OF_ANY_GATEWAY;
+        return hasCaller ? Floor.Reader.OF_THIS_GATEWAY : Floor.Reader.IN_THE_BACKGROUND;
+    }
+
     private long deadlineNanos(Duration timeout) {
         return loop.nanoTime() + (timeout.compareTo(LONGEST_TIMEOUT) > 0 ? LONGEST_TIMEOUT : timeout).toNanos();
     }
@@ -497,7 +508,7 @@ public final class Gateway implements Receiver {
     private <T> LongFunction<CompletableFuture<T>> aboveFloor(long minHeight, boolean isPatient, Reading<T> body) {
         return deadline -> engine.reads.whileLive(() -> {
             engine.survey.reading();
-            return engine.floor.above(minHeight, hasOwnFloor, isPatient, deadline, floor -> body.at(floor, deadline));
+            return engine.floor.above(minHeight, reader(), isPatient, deadline, floor -> body.at(floor, deadline));
         });
     }
 

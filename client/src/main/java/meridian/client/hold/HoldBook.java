@@ -105,7 +105,9 @@ public final class HoldBook implements AutoCloseable {
             HoldFate fate = index.find(lineage, payerBank, id, asOf);
             if (missing == 0 || (fate != null && fate.placed().height() > missing)) return fate;
             for (long from = Math.max(read.startOfGap(missing), missing - step + 1); from <= missing; ) {
-                Feed page = await(gateway.withOwnFloor().feed(from, 0, Feed.PRESENT, missing, left(deadlineNanos)));
+                Feed page = await(gateway.withOwnFloor()
+                        .withNoCaller()
+                        .feed(from, 0, Feed.PRESENT, missing, left(deadlineNanos)));
                 long through = Math.min(page.throughHeight(), missing);
                 if (through < from) continue;
                 List<FeedEntry> entries = page.entries().stream()

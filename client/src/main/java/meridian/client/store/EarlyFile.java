@@ -216,6 +216,11 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     }
 
     @Override
+    public synchronized @Nullable Certificate<Commit> newest() {
+        return newest;
+    }
+
+    @Override
     public synchronized void remove(long height) {
         Entry entry = byHeight.get(height);
         if (entry == null || --entry.holders > 0) return;

@@ -121,7 +121,8 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
         }
     }
 
-    private synchronized @Nullable Certificate<Commit> newest() {
+    @Override
+    public synchronized @Nullable Certificate<Commit> newest() {
         return newest;
     }
 

@@ -33,12 +33,13 @@ import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /// Holds everything that gateways tell their banks against the [Chain]. What one has returned binds all
-/// the bank's gateways, unless a read brings a floor of its own.
+/// the bank's gateways, or only itself if a read brings a floor of its own.
 public final class Banks {
     private final Checker checker;
     private final Map<Integer, BankRecord> records = new HashMap<>();
 
     private final Map<Integer, Long> highestOfBank = new HashMap<>();
+    private final Map<String, Long> highestOfGateway = new HashMap<>();
     private final Map<Integer, Long> shortestHorizonMs = new HashMap<>();
     private final Set<Integer> hostile = new HashSet<>();
 
@@ -95,7 +96,7 @@ public final class Banks {
             recordOf(bank).answered(attempt, answer, certifiedHeightFor(answer));
             if (await == Await.FIRST && answer.status().isCertified() && !answer.replayed())
                 checker.early().answered(answer.basis());
-            returned(bank, answer.height());
+            returned(bank, gateway, answer.height());
         };
     }
 
@@ -124,6 +125,7 @@ public final class Banks {
     /// A gateway has started, or its index is damaged, so it need not know the outcomes that it gave before.
     public void forgot(int bank, String gateway) {
         recordOf(bank).forgot(gateway);
+        highestOfGateway.remove(gateway);
     }
 
     /// One of the bank's gateways runs with this horizon for ids, which is zero for none.
@@ -149,7 +151,9 @@ public final class Banks {
     }
 
     public Read beginRead(int bank, String gateway, long minHeight, boolean ownFloor) {
-        long seen = ownFloor && minHeight > 0 ? 0 : Math.max(highestEarly, highestOfBank.getOrDefault(bank, 0L));
+        long seen = ownFloor && minHeight > 0
+                ? highestOfGateway.getOrDefault(gateway, 0L)
+                : Math.max(highestEarly, highestOfBank.getOrDefault(bank, 0L));
         return new Read(bank, gateway, Math.max(minHeight, seen));
     }
 
@@ -163,7 +167,8 @@ public final class Banks {
                 .add(placement.outcome());
     }
 
-    private void returned(int bank, long height) {
+    private void returned(int bank, String gateway, long height) {
+        highestOfGateway.merge(gateway, height, Math::max);
         highestOfBank.merge(bank, height, Math::max);
     }
 
@@ -250,7 +255,7 @@ public final class Banks {
             READS_NEVER_GO_BACK.require(
                     height <= Math.max(earlyHeight, checker.certifiedHeight()),
                     () -> gateway + " read at " + height + ", which is not certified");
-            returned(bank, height);
+            returned(bank, gateway, height);
         }
     }
 }

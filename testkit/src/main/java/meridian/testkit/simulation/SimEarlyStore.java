@@ -63,6 +63,11 @@ final class SimEarlyStore implements EarlyStore {
                 || certificate.statement().height() > newest.statement().height()) newest = certificate;
     }
 
+    @Override
+    public @Nullable Certificate<Commit> newest() {
+        return newest;
+    }
+
     private void sync() {
         synced = new TreeMap<>(written);
         newestSynced = newest;

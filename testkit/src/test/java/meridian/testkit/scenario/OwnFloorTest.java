@@ -8,9 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.Feed;
+import meridian.client.LedgerFacts;
+import meridian.client.Lookup;
+import meridian.client.core.Gateway;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.vote.Commit;
 import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
@@ -21,6 +28,8 @@ import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// A read is confirmed by a quorum unless its caller says by name that it has seen nothing higher.
 class OwnFloorTest {
@@ -40,6 +49,37 @@ class OwnFloorTest {
         var stale = spare.balance(alice.id(), old);
         consortium.await("the read to end", stale::isDone);
         assertTrue(stale.isCompletedExceptionally());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, FIRST", "false, COMMIT", "true, FIRST", "true, COMMIT"})
+    void noKindOfReadIsBelowTheSameGatewaysLastAnswer(boolean isSpare, Await await) {
+        SimGateway gateway = isSpare ? spare : writer;
+        Gateway own = gateway.core().withOwnFloor();
+        List<Supplier<CompletableFuture<Long>>> reads = List.of(
+                () -> own.balance(alice.id(), 1, ofSeconds(5)).thenApply(BalanceProof::height),
+                () -> own.feed(1, 0, 1, ofSeconds(5)).thenApply(Feed::asOf),
+                () -> own.facts(1, ofSeconds(5)).thenApply(LedgerFacts::height),
+                () -> own.lookup(bank.newId(), 1, ofSeconds(5)).thenApply(Lookup::asOf),
+                () -> own.rosterProof(1, ofSeconds(5))
+                        .thenApply(proof -> proof.anchor().commit().height()),
+                () -> own.certifiedHeight(1, ofSeconds(5)));
+        for (var read : reads) {
+            long told =
+                    await(gateway.submit(transfer(), null, await, ofSeconds(5))).height();
+            assertTrue(told > 0 && await(read.get()) >= told, "read " + reads.indexOf(read));
+        }
+    }
+
+    @Test
+    void aGatewayThatStartsInAnOutageDoesNotGoBelowItsLastLifesAnswers() {
+        leaveTheStandbyBehind(() -> await(writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5))));
+        writer.restart();
+        consortium.runFor(ofSeconds(3));
+
+        var lower = writer.balance(alice.id(), 1, true);
+        consortium.await("the read to end", lower::isDone);
+        assertTrue(lower.isCompletedExceptionally());
     }
 
     @Test
@@ -155,11 +195,11 @@ class OwnFloorTest {
     }
 
     @Test
-    void anEarlyAnswerWithoutItsCommitsHoldsUpNoReadAtALowerFloor() {
+    void aReadAtALowerFloorHasAnEarlyAnswerWhoseCommitsWereLost() {
         answerEarlyAndLoseTheCommits();
 
         assertEquals(
-                1000,
+                999,
                 await(writer.balance(alice.id(), 1, true)).state().orElseThrow().balance());
     }
 
@@ -262,10 +302,26 @@ class OwnFloorTest {
         followers().forEach(Host::kill);
         answerEarlyAndLoseTheCommits();
 
-        var balance = writer.balance(alice.id(), 1, true);
+        var balance = spare.balance(alice.id(), 1, true);
         requireProven(balance);
         assertEquals(1000, balance.join().state().orElseThrow().balance());
-        requireProven(writer.core().withOwnFloor().feed(1, 0, 1, ofSeconds(2)));
+        requireProven(spare.core().withOwnFloor().feed(1, 0, 1, ofSeconds(2)));
+    }
+
+    @Test
+    void everyCallEndsWhenItsGatewayStops() {
+        Gateway gateway = writer.core();
+        consortium.network().isolate(List.of(writer));
+        List<CompletableFuture<?>> calls = List.of(
+                gateway.withOwnFloor().rosterProof(1, ofSeconds(5)),
+                gateway.withOwnFloor().rosterProof(1, ofSeconds(5)),
+                gateway.refreshRoster(_ -> false, ofSeconds(5)),
+                gateway.feed(1, 0, 0, ofSeconds(5)));
+        consortium.runFor(ofMillis(10));
+
+        gateway.stop();
+
+        assertTrue(calls.stream().allMatch(CompletableFuture::isDone));
     }
 
     private long answerEarlyAndLoseTheCommits() {

@@ -22,4 +22,8 @@ public interface EarlyStore {
     /// Keeps the highest COMMIT certificate too, so that a restart ceremony can check its plan against all that the
     /// bank was told.
     void keepIfNewest(Certificate<Commit> certificate);
+
+    /// The one that [#keepIfNewest] has kept, in this life or an earlier one.
+    @Nullable
+    Certificate<Commit> newest();
 }

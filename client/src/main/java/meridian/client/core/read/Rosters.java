@@ -127,8 +127,10 @@ public final class Rosters {
 
     /// Proves the roster anew, at this height or a later one.
     public CompletableFuture<RosterProof> proof(long minHeight, long deadlineNanos) {
-        return prove(minHeight, deadlineNanos)
-                .thenApply(_ -> Objects.requireNonNull(proof).get());
+        return prove(minHeight, deadlineNanos).thenApply(_ -> {
+            floor.give(provenHeight);
+            return Objects.requireNonNull(proof).get();
+        });
     }
 
     /// A roster of this height or a later one. It costs a fetch only if the roster has changed.

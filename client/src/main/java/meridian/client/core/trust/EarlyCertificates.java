@@ -100,6 +100,7 @@ public final class EarlyCertificates {
         if (held == null) held = store(certificate, loop.nanoTime());
         if (held == null || !held.commit().equals(certificate.statement().commit())) return;
         held.proofs.add(proof);
+        floor.give(held.commit().height());
         if (held.unsynced == null) answer.run();
         else held.unsynced.add(answer);
     }

@@ -43,8 +43,21 @@ public final class Floor {
     /// How much longer patient reads wait before a second poll. The farthest member answers the first by then.
     private static final long PATIENCE_NANOS = 50_000_000;
 
+    /// How long a gateway that has just started tries to learn from a quorum what its last life may have returned.
+    private static final long FIRST_LOOK_NANOS = 500_000_000;
+
     private static final int MAX_ROUNDS = 32;
     private static final int MAX_WAITING = 65_536;
+
+    /// What a read must not fall below, beside its `minHeight`.
+    public enum Reader {
+        /// The answers of every gateway, for which the members are asked.
+        OF_ANY_GATEWAY,
+        /// Those of this gateway.
+        OF_THIS_GATEWAY,
+        /// Nothing, since no caller sees it.
+        IN_THE_BACKGROUND
+    }
 
     private record Waiter(long deadlineNanos, boolean isPatient, CompletableFuture<Long> floor) {}
 
@@ -83,14 +96,19 @@ public final class Floor {
     private long nextPollNanos;
     private boolean pollPlanned;
 
+    private long firstConfirmed;
     private long lastConfirmed;
     private long highestEarly;
     private long highestReturned;
     private long highestGiven;
+    private final StoredHeights stored;
+
+    /// Whether it has seen a certificate that is as high as any that an earlier life can have returned.
+    private boolean hasCaughtUp;
 
     public Floor(Environment environment, Certificates certificates, Fitness fitness) {
         this.fitness = fitness;
-        highestGiven = environment.store().marker().height();
+        stored = new StoredHeights(environment.store(), certificates);
         this.loop = environment.loop();
         this.network = environment.network();
         this.certificates = certificates;
@@ -102,21 +120,39 @@ public final class Floor {
 
     /// Runs a read that begins now at its floor.
     ///
-    /// @param isOwn the caller says that it has seen nothing above `minHeight`, so the members need not be asked
     /// @param isPatient it would rather wait for the farthest members than have all polled twice
     public <T> CompletableFuture<T> above(
             long minHeight,
-            boolean isOwn,
+            Reader reader,
             boolean isPatient,
             long deadlineNanos,
             LongFunction<CompletableFuture<T>> read) {
-        var floor = isOwn && minHeight > 0 ? completedFuture(minHeight) : polled(minHeight, isPatient, deadlineNanos);
+        CompletableFuture<Long> floor = switch (minHeight == 0 ? Reader.OF_ANY_GATEWAY : reader) {
+            case OF_ANY_GATEWAY -> polled(minHeight, isPatient, deadlineNanos);
+            case OF_THIS_GATEWAY -> own(Math.max(minHeight, highestGiven), deadlineNanos);
+            case IN_THE_BACKGROUND -> completedFuture(minHeight);
+        };
         return floor.thenCompose(height -> {
             CompletableFuture<T> result = read.apply(height);
             if (height > Math.max(minHeight, certifiedHeight()))
                 hopefuls.add(new Hopeful<>(height, loop.nanoTime(), minHeight, deadlineNanos, read, result));
             return result;
         });
+    }
+
+    /// A disk may be behind the answers of the last life, or be new, so it serves only if no quorum does.
+    private CompletableFuture<Long> own(long least, long deadlineNanos) {
+        hasCaughtUp |= firstConfirmed > 0 && certificates.height() >= firstConfirmed;
+        if (hasCaughtUp) return completedFuture(least);
+        if (fitness.lacksQuorum()) return completedFuture(Math.max(least, stored.highest()));
+        long now = loop.nanoTime();
+        return polled(least, false, now + Math.min(FIRST_LOOK_NANOS, (deadlineNanos - now) / 2))
+                .exceptionally(_ -> Math.max(least, stored.highest()));
+    }
+
+    /// A batch that this life signed has been certified, and so after all that an earlier life returned.
+    public void ownBatchApplied() {
+        hasCaughtUp = true;
     }
 
     private CompletableFuture<Long> polled(long minHeight, boolean isPatient, long deadlineNanos) {
@@ -155,12 +191,14 @@ public final class Floor {
     /// A restart ceremony has voided every height above this one.
     public void restarted(long lastHeight) {
         highestReturned = Math.min(highestReturned, lastHeight);
+        highestGiven = Math.min(highestGiven, lastHeight);
+        firstConfirmed = Math.min(firstConfirmed, lastHeight);
         lastConfirmed = Math.min(lastConfirmed, lastHeight);
     }
 
     /// The height of the highest early certificate that is held, or 0.
     void heldEarly(long height) {
-        highestEarly = give(height);
+        highestEarly = height;
     }
 
     /// A height at or above every one that is certified now.
@@ -283,6 +321,7 @@ public final class Floor {
             List<Waiter> waiters = rounds.remove().waiters;
             waiting -= waiters.size();
 
+            if (firstConfirmed == 0 && !hasCaughtUp) firstConfirmed = height;
             lastConfirmed = height;
             silence.reset();
             waiters.forEach(waiter -> waiter.floor.complete(height));

@@ -1,6 +1,11 @@
 package meridian.client.core.write;
 
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,7 +48,12 @@ public final class Inbox {
 
         void run();
 
-        /// Called on any thread, in place of [#run], with one of [Reasons].
+        /// Set if nothing else would answer it at a stop, once it has run.
+        default @Nullable CompletableFuture<?> future() {
+            return null;
+        }
+
+        /// Called on any thread with one of [Reasons], in place of [#run] or while its [#future] is open.
         void turnAway(String reason);
     }
 
@@ -62,6 +72,7 @@ public final class Inbox {
     private final AtomicLong taken = new AtomicLong();
     private final AtomicBoolean turnPlanned = new AtomicBoolean();
     private final AtomicInteger rests = new AtomicInteger();
+    private final Set<Call> running = Collections.synchronizedSet(new LinkedHashSet<>());
     private volatile boolean closed;
 
     public Inbox(Loop loop, ClientSettings settings, Runnable afterTurn) {
@@ -105,6 +116,20 @@ public final class Inbox {
         for (Call query = takeQuery(); query != null; query = takeQuery()) query.turnAway(Reasons.STOPPED);
     }
 
+    /// Turns away the calls that have run and still wait, perhaps for a timer of a loop that has ended.
+    public void endRunning() {
+        List.copyOf(running).forEach(call -> call.turnAway(Reasons.STOPPED));
+    }
+
+    private void run(Call call) {
+        CompletableFuture<?> future = call.future();
+        if (future != null) {
+            running.add(call);
+            var _ = future.whenComplete((_, _) -> running.remove(call));
+        }
+        call.run();
+    }
+
     private void planTurn() {
         if (turnPlanned.compareAndSet(false, true)) loop.post(this::turn);
     }
@@ -121,14 +146,14 @@ public final class Inbox {
         for (int done = 0; done < TURN_WEIGHT; ) {
             Call call = take();
             if (call == null) break;
-            call.run();
+            run(call);
             done += call.weight();
         }
         for (int done = 0; done < QUERIES_PER_TURN; done++) {
             Query next = queries.peek();
             Call query = next == null || next.callsBefore > taken.get() ? null : takeQuery();
             if (query == null) return;
-            query.run();
+            run(query);
         }
     }
 
