@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.replica.follower.Departure;
 import meridian.transport.process.DurableFiles;
@@ -39,7 +40,12 @@ public final class AbandonedBranch {
     public static Path setAllAside(Path data) throws IOException {
         try (var _ = FolderLock.acquire(data);
                 Stream<Path> files = Files.list(data)) {
-            var kept = List.of(FolderLock.FILE_NAME, FolderLock.FORMAT, NewForms.FOLDER_MARK, "lost+found");
+            var kept = List.of(
+                    FolderLock.FILE_NAME,
+                    FolderLock.FORMAT,
+                    NewForms.FOLDER_MARK,
+                    FourthRules.FOLDER_MARK,
+                    "lost+found");
             return moveAside(
                     data,
                     files.map(file -> file.getFileName().toString())

@@ -103,7 +103,11 @@ public record Alarm(Code code, String detail) {
         RulesVersion rules = now.state().rules();
         int version = rules.at(now.executed().height());
         if (version < RulesVersion.KNOWN) {
-            String risk = version == 1 ? "a few banks can exhaust the nodes" : "a pacs.008 can be paid twice";
+            String risk = switch (version) {
+                case 1 -> "a few banks can exhaust the nodes";
+                case 2 -> "a pacs.008 can be paid twice";
+                default -> "a suspended bank can pay through its holds";
+            };
             String next = rules.version() > version
                     ? "version " + rules.version() + " begins at height " + rules.fromHeight()
                     : "switch with 'meridian propose rules " + RulesVersion.KNOWN + "'";

@@ -20,7 +20,12 @@ public record AgentView(AgentRegister register, @Nullable CutOver cutOver, long 
     public static AgentView of(Genesis genesis) {
         boolean isNew = NewForms.holdUnder(genesis.rulesVersion());
         AgentRegister register = FOUNDING.computeIfAbsent(genesis, _ -> AgentRegister.founding(genesis.roster()));
-        return new AgentView(register, isNew ? CutOver.NONE : null, 0);
+        return new AgentView(register, isNew ? CutOver.foundedOn(genesis.rulesVersion()) : null, 0);
+    }
+
+    /// The gate: the first block under version 4 of the rules, or null until the ledger is known to have switched.
+    public @Nullable CutOver fourth() {
+        return cutOver == null ? null : cutOver.fourth();
     }
 
     /// The last settlement date on which no later register can name another bank than this one does.

@@ -17,6 +17,8 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
     private static final long MARK_HIGH = 0x6d6572696469616eL;
 
     private static final long MARK_LOW = 0x6f70656e696e6734L;
+    /// The letters `rules4`.
+    private static final long FOURTH_MARK = 0x72756c657334L;
 
     public BatchHeader {
         MalformedException.require((sequence == 0) == (count == 0), "only an opening batch has no operations");
@@ -36,8 +38,13 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
         return isOpening() && (operationsRoot.c() != MARK_HIGH || operationsRoot.d() != MARK_LOW);
     }
 
+    /// The same for a release before 5.0.0, and version 4 of the rules.
+    public boolean isOpeningBeforeFourthRules() {
+        return isEarlierOpening() || (isOpening() && operationsRoot.b() != FOURTH_MARK);
+    }
+
     static Hash marked(Hash nonce) {
-        return new Hash(nonce.a() ^ nonce.c(), nonce.b() ^ nonce.d(), MARK_HIGH, MARK_LOW);
+        return new Hash(nonce.a() ^ nonce.b() ^ nonce.c() ^ nonce.d(), FOURTH_MARK, MARK_HIGH, MARK_LOW);
     }
 
     /// The hash that names the batch. It covers the signature, so that no relay can spoil one unnoticed.

@@ -2,8 +2,8 @@ package meridian.protocol.genesis;
 
 import meridian.protocol.crypto.Hash;
 
-/// The gate. Until the ledger has switched to [#RULES], a process sends, stores and executes only as the release
-/// before this one does, so the two run side by side and any process can go back.
+/// The forms that came with version 3 of the rules. A ledger that has not switched to [#RULES] uses none of them.
+/// [FourthRules] holds back the later ones.
 ///
 /// A node asks `MembershipState.hasNewForms()`, and a gateway `Gateway.hasNewForms()`. Every tag is always read.
 public final class NewForms {

@@ -1,15 +1,16 @@
 package meridian.replica.follower;
 
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.membership.MembershipState;
 import meridian.replica.port.Platform;
 
-/// Marks the data folder when the node first holds a state with the [NewForms], before anything of it is stored. Until
-/// then the node can go back to the release before.
+/// Marks the data folder when the node first holds a state with the [NewForms] or the [FourthRules], before anything of
+/// it is stored. Until then the node can go back to the release before.
 final class FormatMark implements FollowerListener {
     private final Platform platform;
-    private volatile boolean isWritten;
+    private volatile String written = "";
 
     FormatMark(Platform platform) {
         this.platform = platform;
@@ -17,12 +18,11 @@ final class FormatMark implements FollowerListener {
 
     /// Any loop may call it.
     void cover(MembershipState state) {
-        if (isWritten || !state.hasNewForms()) return;
-        if (!platform.disk().list().contains(NewForms.FOLDER_MARK)) {
-            platform.disk().open(NewForms.FOLDER_MARK).close();
-        }
+        String mark = state.hasFourthRules() ? FourthRules.FOLDER_MARK : NewForms.FOLDER_MARK;
+        if (mark.equals(written) || !state.hasNewForms()) return;
+        if (!platform.disk().list().contains(mark)) platform.disk().open(mark).close();
         platform.disk().sync();
-        isWritten = true;
+        written = mark;
     }
 
     @Override

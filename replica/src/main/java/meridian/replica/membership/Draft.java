@@ -10,6 +10,7 @@ import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
@@ -68,6 +69,10 @@ final class Draft {
     /// Whether version 2 of the rules, or a later one, holds at this block.
     boolean hasVersion2() {
         return rules.at(now.height()) >= 2;
+    }
+
+    boolean hasVersion4() {
+        return FourthRules.holdUnder(rules.at(now.height()));
     }
 
     /// Nothing is charged under version 1, so there it is never used up.

@@ -17,6 +17,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.proof.BankState;
@@ -57,32 +58,39 @@ public final class MembershipState implements Writable {
     public static MembershipState of(Genesis genesis, SignatureScheme scheme) {
         var records = MembershipRecords.founding(genesis);
         AgentRecords agents = records.rules().hasNewForms()
-                ? new AgentRecords(CutOver.NONE, AgentRegister.founding(genesis.roster()))
+                ? new AgentRecords(CutOver.foundedOn(genesis.rulesVersion()), AgentRegister.founding(genesis.roster()))
                 : null;
         return new MembershipState(genesis.domain(scheme), genesis.roster(), records, agents);
     }
 
-    /// The gate: whether the ledger has switched to the [NewForms]. Until then a node sends and stores only what the
-    /// release before can read. It turns true with the last block of an epoch.
+    /// Whether the ledger has switched to the [NewForms]. It turns true with the last block of an epoch.
     public boolean hasNewForms() {
         return agents != null;
     }
 
-    /// Whether the block at this height, on this state, is the first with the new forms.
+    /// The gate: whether the ledger has switched to the [FourthRules]. Until then a node sends and stores only what the
+    /// release before can read. It turns true with the last block of an epoch.
+    public boolean hasFourthRules() {
+        return rules().hasFourthRules();
+    }
+
+    /// Whether the block at this height, on this state, is the first with the forms of version 3 or 4.
     public boolean switchesAt(long height) {
-        return !hasNewForms() && NewForms.holdUnder(rules().at(height));
+        int version = rules().at(height);
+        return (!hasNewForms() && NewForms.holdUnder(version)) || (!hasFourthRules() && FourthRules.holdUnder(version));
     }
 
     /// Whether a batch's key is in force, and it is no opening of a gateway that the switch has shut out.
     public boolean admits(Batch batch) {
         return roster.mayPay(batch.bank(), batch.header().key())
-                && !(hasNewForms() && batch.header().isEarlierOpening());
+                && !(hasNewForms() && batch.header().isEarlierOpening())
+                && !(hasFourthRules() && batch.header().isOpeningBeforeFourthRules());
     }
 
     /// Where a bank's next batch must apply. The switch closes every chain, since the state cannot tell which release
     /// has opened it.
     public ChainHead headOf(BankState bank) {
-        return agents != null && bank.lastResultHeight() <= agents.cutOver().height()
+        return agents != null && bank.lastResultHeight() <= agents.cutOver().latestHeight()
                 ? bank.head().closed()
                 : bank.head();
     }
@@ -129,7 +137,10 @@ public final class MembershipState implements Writable {
                 rules().begunAt(now.height()),
                 enactments());
         var cutOver = new CutOver(now.height(), now.timeMillis());
-        return new MembershipState(domain, roster, begun, new AgentRecords(cutOver, AgentRegister.founding(roster)));
+        AgentRecords next = agents == null ? new AgentRecords(cutOver, AgentRegister.founding(roster)) : agents;
+        if (begun.rules().hasFourthRules())
+            next = new AgentRecords(next.cutOver().withFourth(cutOver), next.register());
+        return new MembershipState(domain, roster, begun, next);
     }
 
     /// A block of release 1.0.0 that was under way at an upgrade to 2.0.0 was run by the latter, which read more acts.

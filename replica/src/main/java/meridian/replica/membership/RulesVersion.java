@@ -3,6 +3,7 @@ package meridian.replica.membership;
 import static meridian.protocol.wire.MalformedException.require;
 
 import meridian.protocol.act.Change;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.wire.Reader;
@@ -33,6 +34,10 @@ public record RulesVersion(int before, int version, long fromHeight) implements 
     /// Whether a state with these rules has the [NewForms]. Their first block sets `before`, by [#begunAt].
     boolean hasNewForms() {
         return NewForms.holdUnder(before);
+    }
+
+    boolean hasFourthRules() {
+        return FourthRules.holdUnder(before);
     }
 
     RulesVersion begunAt(long height) {

@@ -27,7 +27,7 @@ class SwitchTest {
         var ledger = new Consortium(1);
         ledger.execute(1);
 
-        assertEquals(CutOver.NONE, cutOverOf(ledger));
+        assertEquals(CutOver.NONE.withFourth(CutOver.NONE), cutOverOf(ledger));
         assertEquals(1, ledger.roster().committee().epoch());
     }
 

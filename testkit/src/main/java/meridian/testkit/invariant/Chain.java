@@ -46,10 +46,10 @@ public final class Chain {
     private final SigningDomain domain;
     private final Ledger ledger;
     private final ReferenceLedger model;
-    /// The banks that have not opened since the switch to version 3 of the rules.
+    /// The banks that have not opened since a switch to version 3 or 4 of the rules.
     private final Set<Integer> closed = new HashSet<>();
 
-    private boolean hasSwitched;
+    private int rulesVersion;
     private final BiConsumer<Integer, Placement> placed;
     private final List<Commit> commits = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
@@ -66,7 +66,7 @@ public final class Chain {
     Chain(SigningDomain domain, Ledger ledger, Map<AccountId, Long> opening, BiConsumer<Integer, Placement> placed) {
         this.domain = domain;
         this.ledger = ledger;
-        this.hasSwitched = membership().rules().at(0) >= 3;
+        this.rulesVersion = membership().rules().at(0);
         this.model = new ReferenceLedger(opening, roster(), membership().rules().at(1), domain);
         this.placed = placed;
         commits.add(ledger.commit());
@@ -172,10 +172,9 @@ public final class Chain {
         List<Outcome> actual = outcomesOf(executed);
         RIGHT_RESULTS.require(actual.equals(expected), () -> block + " gave " + actual + ", not " + expected);
         compareState(named);
-        if (!hasSwitched && membership().rules().at(block.height()) >= 3) {
-            hasSwitched = true;
-            closed.addAll(heads.keySet());
-        }
+        int version = membership().rules().at(block.height());
+        if (version > rulesVersion && version >= 3) closed.addAll(heads.keySet());
+        rulesVersion = version;
         if (!block.header().acts().isEmpty()) noteActs(before);
     }
 
@@ -195,7 +194,9 @@ public final class Chain {
         boolean opens = batch.header().sequence() == 0;
         boolean follows = batch.header().predecessor().equals(opens ? head.opening : head.last)
                 && (opens || (head.batches > 0 && batch.header().sequence() == head.batches + 1));
-        if (hasSwitched && (opens ? batch.header().isEarlierOpening() : closed.contains(batch.bank()))) return false;
+        if (rulesVersion >= 3 && (opens ? batch.header().isEarlierOpening() : closed.contains(batch.bank())))
+            return false;
+        if (rulesVersion >= 4 && batch.header().isOpeningBeforeFourthRules()) return false;
         if (follows) closed.remove(batch.bank());
         if (follows)
             heads.put(batch.bank(), new Head(head.batches + 1, batch.hash(), opens ? batch.hash() : head.opening));

@@ -41,20 +41,24 @@ import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// The switch to version 3 of the rules, as banks and their gateways meet it.
+/// The switches to versions 3 and 4 of the rules, as banks and their gateways meet them.
 class RulesSwitchTest {
     private static final AgentKey AGENT = AgentKey.member("GBDSC", "200000");
 
     private Consortium consortium =
             Simulation.withSeed(1).rules(2).standbys(1).banks(3).start();
 
+    private int target = 3;
+
     @ParameterizedTest
-    @CsvSource({"1, 1, 50", "2, 1, 50", "2, 3, 200"})
-    void upgradedWritersPayThroughTheSwitchAndStayWriters(int rules, int sites, long longestMillis) {
+    @CsvSource({"1, 3, 1, 50", "2, 3, 1, 50", "2, 3, 3, 200", "2, 4, 1, 50", "3, 4, 1, 50", "3, 4, 3, 200"})
+    void upgradedWritersPayThroughTheSwitchAndStayWriters(int rules, int next, int sites, long longestMillis) {
+        target = next;
         consortium = Simulation.withSeed(2)
                 .rules(rules)
                 .cores(7)
@@ -95,7 +99,7 @@ class RulesSwitchTest {
     @Test
     void aGatewayFetchesEachEntryOnceAndItsViewKeepsUpWithLedgerTime() {
         consortium = Simulation.withSeed(3).banks(2).start();
-        assertEquals(CutOver.NONE, view().cutOver());
+        assertEquals(CutOver.NONE.withFourth(CutOver.NONE), view().cutOver());
         var sent = new ArrayList<AgentEntry>();
         consortium.network().tap((_, message) -> {
             if (message instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Agents found)
@@ -136,7 +140,25 @@ class RulesSwitchTest {
     }
 
     @Test
-    void anEarlierGatewayPaysUntilTheSwitchAndNeverAfterIt() {
+    void theSecondSwitchKeepsTheFirstCutOverAndTheRegister() {
+        long first = scheduleSwitch(10);
+        assertEquals(Optional.empty(), offer(registering(AGENT)));
+        awaitCutOver(first);
+        long epoch = consortium.roster().committee().epoch();
+
+        target = 4;
+        awaitCutOver(scheduleSwitch(10));
+
+        assertEquals(epoch + 1, consortium.roster().committee().epoch());
+        assertEquals(first, requireNonNull(view().cutOver()).height());
+        assertEquals(bankName(1), view().register().bankOn(AGENT, AgentEntry.EARLIEST));
+        Plots.assertServes(consortium);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3", "4"})
+    void anEarlierGatewayPaysUntilTheSwitchAndNeverAfterIt(int to) {
+        foundBelow(to);
         RogueGateway earlier = consortium.turnRogue(consortium.bank(2));
         consortium.runFor(ofMillis(200));
         assertTrue(applies(earlier, earlierOpening(earlier)));
@@ -150,8 +172,10 @@ class RulesSwitchTest {
         assertTrue(applies(earlier, transferOf(earlier)));
     }
 
-    @Test
-    void anUpgradedSpareTakesOverAtOnceFromAWriterThatCannotOpenAgain() {
+    @ParameterizedTest
+    @CsvSource({"3", "4"})
+    void anUpgradedSpareTakesOverAtOnceFromAWriterThatCannotOpenAgain(int to) {
+        foundBelow(to);
         SimBank bank = consortium.bank(0);
         SimGateway spare = bank.addSpare();
         consortium.runFor(ofSeconds(1));
@@ -171,6 +195,7 @@ class RulesSwitchTest {
 
     @Test
     void anEarlierSparePaysThroughAnUpgradedWriterOnlyUntilTheSwitch() {
+        foundBelow(4);
         SimBank bank = consortium.bank(0);
         SimGateway spare = bank.addSpare();
         consortium.network().alter(sent -> asEarlierSpare(spare, sent.isFrom(spare), sent.isTo(spare), sent.message()));
@@ -186,11 +211,16 @@ class RulesSwitchTest {
         Plots.assertServes(consortium);
     }
 
-    /// Its letters count from 0, and its openings come to nothing.
+    private void foundBelow(int to) {
+        target = to;
+        consortium = Simulation.withSeed(1).rules(to - 1).standbys(1).banks(3).start();
+    }
+
+    /// Its letters count from 2^62, and its openings come to nothing.
     private List<Message> asEarlierSpare(SimGateway spare, boolean isFrom, boolean isTo, Message message) {
         if (isFrom && message instanceof ClientMessage.Submit) return List.of();
         if (!isFrom && !isTo) return List.of(message);
-        long shift = isFrom ? -(1L << 62) : 1L << 62;
+        long shift = isFrom ? -(1L << 61) : 1L << 61;
         if (message instanceof ClientMessage.Relayed(long number, boolean toWriter))
             return List.of(new ClientMessage.Relayed(number + shift, toWriter));
         if (!(message instanceof ClientMessage.Relay relay)) return List.of(message);
@@ -219,7 +249,12 @@ class RulesSwitchTest {
     }
 
     private Batch earlierOpening(RogueGateway gateway) {
-        var nonce = new Hash(1, 2, 3, consortium.height());
+        Hash marked = Batch.opening(consortium.domain(), gateway.key(), 2, Hash.ZERO, Hash.ZERO)
+                .header()
+                .operationsRoot();
+        var nonce = target == 3
+                ? new Hash(1, 2, 3, consortium.height())
+                : new Hash(1, consortium.height(), marked.c(), marked.d());
         var header = BatchHeader.opening(2, gateway.key().key(), head().opening(), nonce);
         var signature = consortium.domain().sign(gateway.key(), header);
         return new Batch.Fields(2, header.key(), 0, header.predecessor(), 0, nonce.encoded(), signature).hashed();
@@ -244,7 +279,7 @@ class RulesSwitchTest {
         Plots.enact(
                 consortium,
                 consortium.node("core-1"),
-                new Change.SwitchRules(3, height),
+                new Change.SwitchRules(target, height),
                 consortium.roster().banks());
         consortium.awaitCaughtUp(consortium.node("core-1"));
         consortium.runFor(ofMillis(50));
@@ -254,8 +289,12 @@ class RulesSwitchTest {
     private void awaitCutOver(long height) {
         for (SimBank bank : consortium.banks())
             consortium.await(
-                    "the cut-over", () -> bank.gateway().core().agents().cutOver() != null);
-        assertEquals(new CutOver(height, consortium.chain().commitAt(height).timeMillis()), view().cutOver());
+                    "the cut-over", () -> cutOverIn(bank.gateway().core().agents()) != null);
+        assertEquals(new CutOver(height, consortium.chain().commitAt(height).timeMillis()), cutOverIn(view()));
+    }
+
+    private @Nullable CutOver cutOverIn(AgentView view) {
+        return target == 3 ? view.cutOver() : view.fourth();
     }
 
     private Optional<String> offer(Change change) {

@@ -26,8 +26,15 @@ import org.jspecify.annotations.Nullable;
 ///     since one of them may still believe what was voided
 public record Letter(Kind kind, Hash opening, long spare, long line, long serial, Line.Frame frame, long restartHeight)
         implements Signable {
-    /// Where a spare's count begins. Before release 4.0.0 it was 0, and any release takes either.
-    static final long FIRST_SERIAL = 1L << 62;
+    /// Where a spare's count begins. It tells the spare's release, and any release takes any count.
+    static final long FIRST_SERIAL = 3L << 61;
+
+    private static final long FIRST_SERIAL_OF_RELEASE_4 = 1L << 62;
+
+    /// Whether the spare is of a release before 4.0.0, which cannot run beside this one.
+    public boolean isOfOutdatedSpare() {
+        return serial < FIRST_SERIAL_OF_RELEASE_4;
+    }
 
     public boolean isOfEarlierSpare() {
         return serial < FIRST_SERIAL;

@@ -54,6 +54,11 @@ public final class Agents {
         return !hasNewForms && height <= provenHeight;
     }
 
+    /// The same for the switch to version 4.
+    boolean isBeforeFourthRules(long height) {
+        return view.fourth() == null && height <= provenHeight;
+    }
+
     /// A restart ceremony may have voided entries, or the switch itself.
     void restarted() {
         view = AgentView.of(environment.genesis());

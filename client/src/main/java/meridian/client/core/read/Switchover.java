@@ -12,7 +12,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
-/// A gateway's part in the switch to version 3 of the rules, which closes every bank's chain. Only this release can
+/// A gateway's part in a switch to version 3 or 4 of the rules, which closes every bank's chain. Only this release can
 /// open one again, so an earlier one pays nothing more. Nor may it by way of this one.
 public final class Switchover {
     private final Certificates certificates;
@@ -34,7 +34,7 @@ public final class Switchover {
     /// not wait three round trips for the proof. A wrong guess costs one opening. It also puts it ahead of its
     /// spares.
     public void committeeChanged(Committee previous, Committee next) {
-        if (agents.view().cutOver() != null) return;
+        if (agents.view().fourth() != null) return;
         boolean isSame = Set.copyOf(previous.members()).equals(Set.copyOf(next.members()));
         if (isSame && tenure.state() == GatewayState.WRITING) reopenIfClosedAt(next.firstHeight() - 1);
         rosters.poll();
@@ -43,25 +43,30 @@ public final class Switchover {
     public void review() {
         reviewHorizon();
         CutOver cutOver = agents.view().cutOver();
-        if (cutOver != null) reopenIfClosedAt(cutOver.height());
+        if (cutOver != null) reopenIfClosedAt(cutOver.latestHeight());
+        if (agents.view().fourth() != null) return;
         // A spare is told of no blocks, and an earlier release's writer would go on replying while its callers wait.
-        else if (tenure.seeksWriter() && tenure.writes().callers().operations() > 0) rosters.poll();
+        if (tenure.seeksWriter() && tenure.writes().callers().operations() > 0) rosters.poll();
     }
 
     /// Whether the writer may act on a spare's letter. What an earlier release forwards is signed only under an opening
     /// from before the switch.
     public boolean admits(Letter letter) {
         if (!letter.isOfEarlierSpare()) return true;
-        if (tenure.state() == GatewayState.WRITING && writerForms() == WriterForms.EARLIER)
+        if (letter.isOfOutdatedSpare()) return false;
+        if (tenure.state() == GatewayState.WRITING && agents.isBeforeFourthRules(beforeEpoch()))
             earlyOpening = tenure.opening();
         return letter.opening().equals(earlyOpening);
     }
 
-    /// The switch ends an epoch, and any opening that is known here was applied in this one at the latest.
     public WriterForms writerForms() {
         if (agents.hasNewForms()) return WriterForms.NEW;
-        long beforeEpoch = certificates.epochs().current().firstHeight() - 1;
-        return agents.isBeforeSwitch(beforeEpoch) ? WriterForms.EARLIER : WriterForms.UNPROVEN;
+        return agents.isBeforeSwitch(beforeEpoch()) ? WriterForms.EARLIER : WriterForms.UNPROVEN;
+    }
+
+    /// A switch ends an epoch, and any opening that is known here was applied in this one at the latest.
+    private long beforeEpoch() {
+        return certificates.epochs().current().firstHeight() - 1;
     }
 
     private void reviewHorizon() {
