@@ -31,6 +31,7 @@ const OUTCOMES = [
   "payee_bank_suspended",
   "not_a_governor",
   "day_is_scheduled",
+  "payer_bank_suspended",
 ] as const;
 
 export type Outcome =

@@ -43,7 +43,9 @@ public enum Outcome {
     /// A participant approved funding, or voted to close the day. From version 3 of the rules.
     NOT_A_GOVERNOR,
     /// A vote to close a day that closes by itself. From version 3 of the rules.
-    DAY_IS_SCHEDULED;
+    DAY_IS_SCHEDULED,
+    /// A hold cannot be posted while its payer's bank is suspended. From version 4 of the rules.
+    PAYER_BANK_SUSPENDED;
 
     private static final Outcome[] BY_CODE = values();
 

@@ -67,7 +67,7 @@ final class State {
     }
 
     Values values() {
-        StateBound bound = rules.bound(membership.roster());
+        StateBound bound = rules.bound(membership.roster(), membership.hasFourthRules());
         return new Values(rules.values(), membership, operationCount, batchCount, bound);
     }
 

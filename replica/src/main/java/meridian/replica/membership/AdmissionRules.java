@@ -42,7 +42,7 @@ final class AdmissionRules {
     }
 
     /// Its earlier keys are pardoned, or an old proof would bar it again at once. It keeps its quotas, unless it asks
-    /// for others.
+    /// for others, and from version 4 of the rules its suspension.
     static Roster readmitted(Draft draft, BankDescription described) {
         Bank earlier = draft.roster.requireBank(described.name());
         int index = earlier.index();
@@ -56,7 +56,8 @@ final class AdmissionRules {
         Charter asked = described.charter();
         Bank bank = described
                 .toBank(index)
-                .with(earlier.charter().governing(asked.governs()).with(asked.quotas()));
+                .with(earlier.charter().governing(asked.governs()).with(asked.quotas()))
+                .withStanding(draft.hasVersion4() && earlier.suspended(), false);
         requireNew(draft, bank.keys());
         Roster renewed = cleared.with(bank);
         AgentRules.admit(draft, List.of(bank));

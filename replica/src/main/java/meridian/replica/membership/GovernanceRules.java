@@ -48,7 +48,12 @@ final class GovernanceRules {
             require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
         }
         if (proposal.change() instanceof Change.OfDescription described) checkNames(draft, described, headerVersion);
+        Roster before = draft.roster;
         draft.roster = changed(draft, proposal.change());
+        if (draft.hasVersion4()) {
+            RetiredKeys.follow(draft, before, draft.roster);
+            SwapRules.rescaleAllowances(draft, before.parameters());
+        }
         return new Enactment.Governed(proposal, act.approvals().size());
     }
 

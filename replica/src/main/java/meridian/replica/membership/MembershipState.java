@@ -130,11 +130,14 @@ public final class MembershipState implements Writable {
     /// The switch happens in the first block that an earlier release refuses to execute, and not in the one before. So
     /// whatever that release has signed, this one would have signed too.
     private MembershipState switched(Moment now) {
+        RulesVersion rules = rules().begunAt(now.height());
         var begun = new MembershipRecords(
                 records.answerable(),
-                records.allowances(),
+                rules.hasFourthRules()
+                        ? RetiredKeys.withListed(records.allowances(), enactments(), roster)
+                        : records.allowances(),
                 records.executed(),
-                rules().begunAt(now.height()),
+                rules,
                 enactments());
         var cutOver = new CutOver(now.height(), now.timeMillis());
         AgentRecords next = agents == null ? new AgentRecords(cutOver, AgentRegister.founding(roster)) : agents;

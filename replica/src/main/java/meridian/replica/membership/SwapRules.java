@@ -16,6 +16,10 @@ import meridian.protocol.roster.Roster;
 
 /// The rules by which standbys take the seats of members.
 final class SwapRules {
+    private static final String SWAPS = "swaps";
+    private static final String SWAPS_FOR_SLOWNESS = "swaps for slowness";
+    private static final String SWAPS_FOR_CROWDING = "swaps for crowding";
+
     private SwapRules() {}
 
     /// Those who stay are then a quorum, so nobody has to wait for a newcomer.
@@ -67,14 +71,30 @@ final class SwapRules {
         Parameters parameters = draft.roster.parameters();
         long swapTicks = parameters.get(Parameter.SILENCE_MILLIS) / 2;
         switch (reason) {
-            case SILENT, ABSENT, CONTRADICTING -> draft.spend("swaps", committee.faults() + 1, swapTicks);
-            case SLOW -> draft.spend("swaps for slowness", 1, parameters.get(Parameter.SLOWNESS_MILLIS));
+            case SILENT, ABSENT, CONTRADICTING -> draft.spend(SWAPS, committee.faults() + 1, swapTicks);
+            case SLOW -> draft.spend(SWAPS_FOR_SLOWNESS, 1, parameters.get(Parameter.SLOWNESS_MILLIS));
             case CROWDED -> {
                 requireRelief(draft, move);
-                draft.spend("swaps for crowding", 1, swapTicks);
+                draft.spend(SWAPS_FOR_CROWDING, 1, swapTicks);
             }
         }
         return new Complaint(move.leaving(), reason);
+    }
+
+    /// An allowance is kept as the time that it takes to refill. When its parameter changes, that time changes in
+    /// proportion, so that it still stands for as many swaps.
+    static void rescaleAllowances(Draft draft, Parameters before) {
+        rescale(draft, SWAPS, Parameter.SILENCE_MILLIS, before);
+        rescale(draft, SWAPS_FOR_CROWDING, Parameter.SILENCE_MILLIS, before);
+        rescale(draft, SWAPS_FOR_SLOWNESS, Parameter.SLOWNESS_MILLIS, before);
+    }
+
+    private static void rescale(Draft draft, String allowance, Parameter period, Parameters before) {
+        long was = before.get(period);
+        long is = draft.roster.parameters().get(period);
+        long now = draft.now.ticks();
+        long owed = draft.allowances.fullAt(allowance, now) - now;
+        if (is != was && owed > 0) draft.allowances = draft.allowances.with(allowance, now + owed * is / was, now);
     }
 
     /// Version 2 needs 2f complaints, and version 1 one more. 2f members must attest beside the standby, so liars

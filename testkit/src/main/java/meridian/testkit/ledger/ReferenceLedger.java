@@ -58,14 +58,14 @@ public final class ReferenceLedger {
     private Roster roster;
     private boolean isFirstVersion;
     private boolean guardsMoney;
-    private boolean barsSuspendedPayees;
+    private int rulesVersion;
     private long day = 1;
 
     public ReferenceLedger(Map<AccountId, Long> opening, Roster roster, int rulesVersion, SigningDomain domain) {
         this.roster = roster;
         this.isFirstVersion = rulesVersion == 1;
         this.guardsMoney = !isFirstVersion;
-        this.barsSuspendedPayees = rulesVersion >= 3;
+        this.rulesVersion = rulesVersion;
         this.domain = domain;
         balances.putAll(opening);
         opening.keySet().forEach(account -> statuses.put(account, Status.OPEN));
@@ -76,7 +76,7 @@ public final class ReferenceLedger {
         roster = state.roster();
         isFirstVersion = state.rules().at(height) == 1;
         guardsMoney = state.guardsMoneyAt(height);
-        barsSuspendedPayees = state.rules().at(height) >= 3;
+        rulesVersion = state.rules().at(height);
     }
 
     /// The outcomes of one applied batch, in a block of that time.
@@ -163,7 +163,8 @@ public final class ReferenceLedger {
             total += own.accounts() - (each.charter().sharesEqually() ? share : 0);
             if (each.index() == bank) quota = own.accounts();
         }
-        return opened.getOrDefault(bank, 0L) < quota && opened.values().stream().reduce(0L, Long::sum) < total;
+        return opened.getOrDefault(bank, 0L) < quota
+                && (rulesVersion >= 4 || opened.values().stream().reduce(0L, Long::sum) < total);
     }
 
     private List<Outcome> allOrNone(int bank, List<Operation> group, long timeMs) {
@@ -253,7 +254,12 @@ public final class ReferenceLedger {
         if (!decision.reference().isEmpty() && !decision.reference().equals(hold.reference()))
             return Outcome.UNKNOWN_HOLD;
         if (decision.kind() == Kind.VOID_HOLD) return orElse(Optional.empty(), () -> holds.remove(name));
-        return orElse(cannotPay(hold.from()).or(() -> cannotBePaid(hold.to())), () -> {
+        boolean isPayerBarred =
+                rulesVersion >= 4 && roster.bank(hold.from().bank()).suspended();
+        Optional<Outcome> refusal = cannotPay(hold.from())
+                .or(() -> cannotBePaid(hold.to()))
+                .or(() -> when(isPayerBarred, Outcome.PAYER_BANK_SUSPENDED));
+        return orElse(refusal, () -> {
             holds.remove(name);
             move(hold.from(), hold.to(), hold.amount());
         });
@@ -317,7 +323,7 @@ public final class ReferenceLedger {
     private Optional<Outcome> cannotBePaid(AccountId account) {
         return byStatus(account, Outcome.UNKNOWN_PAYEE, Outcome.PAYEE_CLOSED, Outcome.PAYEE_FROZEN)
                 .or(() -> when(
-                        barsSuspendedPayees && roster.bank(account.bank()).suspended(), Outcome.PAYEE_BANK_SUSPENDED));
+                        rulesVersion >= 3 && roster.bank(account.bank()).suspended(), Outcome.PAYEE_BANK_SUSPENDED));
     }
 
     private Optional<Outcome> byStatus(AccountId account, Outcome unknown, Outcome closed, Outcome frozen) {

@@ -9,14 +9,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.Effects;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.roster.Parameter;
@@ -95,18 +99,39 @@ final class BusyLedger {
         return this;
     }
 
-    /// The last bank sends nothing from now on, and the others go on naming its accounts.
+    /// The last bank sends nothing from now on, and the others go on naming its accounts. It leaves a hold open.
     BusyLedger suspendLastBank() {
-        blocks.add(bench.govern(new Change.SuspendBank(ledger().roster().nameOfBank(--payingBanks), true)));
+        int bank = --payingBanks;
+        var hold = new Operation.Hold(
+                new UUID(-1, 1), fundedAccountOf(bank), fundedAccountOf(0), 1, bench.timeMs() + 60_000, Reference.NONE);
+        compare(List.of(bench.batch(bank, List.of(hold))));
+        blocks.add(bench.govern(new Change.SuspendBank(ledger().roster().nameOfBank(bank), true)));
         model.endBlock(bench.timeMs());
+        var post = new Operation.HoldDecision(Kind.POST_HOLD, new UUID(-1, 2), hold.id(), hold.from(), hold.to(), 1);
+        compare(List.of(bench.batch(0, List.of(post))));
         return this;
     }
 
+    /// Its first account, if none can pay.
+    private AccountId fundedAccountOf(int bank) {
+        return model.balances().keySet().stream()
+                .filter(account -> account.bank() == bank
+                        && model.state(account)
+                                .filter(state ->
+                                        state.status() == AccountState.Status.OPEN && state.balance() > state.held())
+                                .isPresent())
+                .findFirst()
+                .orElse(new AccountId(bank, 1));
+    }
+
     ExecutedBlock step() {
-        model.govern(ledger().membership(), ledger().height() + 1);
         bench.pass(random.nextInt(50) == 0 ? 4 * 24 * 3_600_000L : random.nextInt(300));
-        List<Batch> batches =
-                IntStream.range(0, random.nextInt(6)).mapToObj(_ -> batch()).toList();
+        return compare(
+                IntStream.range(0, random.nextInt(6)).mapToObj(_ -> batch()).toList());
+    }
+
+    private ExecutedBlock compare(List<Batch> batches) {
+        model.govern(ledger().membership(), ledger().height() + 1);
         ExecutedBlock executed = bench.execute(batches);
         blocks.add(executed);
         String where = "seed " + seed + ", height " + executed.height();

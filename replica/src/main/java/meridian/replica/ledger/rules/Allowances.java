@@ -2,6 +2,7 @@ package meridian.replica.ledger.rules;
 
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.BankState.Usage;
+import meridian.protocol.roster.Parameter;
 
 /// What each bank may still add to every node's memory, work and log.
 final class Allowances {
@@ -35,7 +36,8 @@ final class Allowances {
         Usage used = state.usage();
 
         if (used.accountsOpened() >= law.roster().quotasOf(bank).accounts()
-                || accountsOpened >= law.roster().allAccounts()) return false;
+                || accountsOpened
+                        >= law.boundOfAll(Parameter.NEW_ACCOUNTS, law.roster().allAccounts())) return false;
         banks.set(bank, state.withUsage(new Usage(used.accountsOpened() + 1, used.checksRestoredMs(), used.log())));
         accountsOpened++;
         return true;

@@ -55,6 +55,10 @@ final class Holds {
         return open.size();
     }
 
+    int count(int bank) {
+        return open.count(bank);
+    }
+
     Outcome place(OperationCursor operation, Law law) {
         var hold = new Hold(
                 operation.id(),
@@ -77,12 +81,14 @@ final class Holds {
     }
 
     /// Only the payee's bank can name the payee as its own account, so only it can decide.
-    Outcome decide(OperationCursor decision, boolean post, long timeMs) {
+    Outcome decide(OperationCursor decision, boolean post, Law law) {
         Hold hold = open.get(keyOf(decision.counterpartyKey(), decision.holdId()));
-        if (hold == null || hold.expiresMs() < timeMs || !repeatsTerms(decision, hold)) return Outcome.UNKNOWN_HOLD;
+        if (hold == null || hold.expiresMs() < law.timeMs() || !repeatsTerms(decision, hold))
+            return Outcome.UNKNOWN_HOLD;
         if (post) {
             Outcome parties = accounts.asParties(accounts.find(hold.fromKey()), accounts.find(hold.toKey()));
             if (parties != Outcome.APPLIED) return parties;
+            if (law.barsDebitsOf(hold.fromKey())) return Outcome.PAYER_BANK_SUSPENDED;
         }
         settle(hold, post ? hold.amount() : 0);
         return Outcome.APPLIED;
@@ -118,7 +124,8 @@ final class Holds {
     private boolean isFull(int bank, Law law) {
         if (law.isFirstVersion()) return open.count(bank) >= MAX_PER_BANK_IN_VERSION_1;
         return open.count(bank) >= law.roster().quotasOf(bank).holds()
-                || open.size() >= law.roster().allHolds();
+                || open.size()
+                        >= law.boundOfAll(Parameter.OPEN_HOLDS, law.roster().allHolds());
     }
 
     private void settle(Hold hold, long paid) {

@@ -2,6 +2,7 @@ package meridian.replica.ledger.rules;
 
 import java.util.function.IntPredicate;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Bank;
@@ -23,6 +24,19 @@ public record Law(int version, boolean guardsMoney, Roster roster, SigningDomain
     boolean barsCreditsTo(long accountKey) {
         return version >= NewForms.RULES
                 && roster.bank(AccountId.bankOf(accountKey)).suspended();
+    }
+
+    /// Whether this account's hold stays unposted for its bank's sake. No other operation debits another bank.
+    boolean barsDebitsOf(long accountKey) {
+        return FourthRules.holdUnder(version)
+                && roster.bank(AccountId.bankOf(accountKey)).suspended();
+    }
+
+    /// What all banks together may use of a table whose quotas add up to so much. From version 4, a bank above a
+    /// lowered
+    /// quota takes nothing from the others, so only the size of a snapshot bounds the whole.
+    long boundOfAll(Parameter table, long allQuotas) {
+        return FourthRules.holdUnder(version) ? Math.max(allQuotas, table.mostProposed()) : allQuotas;
     }
 
     boolean governs(int bank) {

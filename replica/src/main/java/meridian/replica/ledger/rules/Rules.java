@@ -18,6 +18,7 @@ import meridian.protocol.proof.FeedEntries;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Quotas;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.ledger.tree.AccountTable;
@@ -125,12 +126,21 @@ public final class Rules {
         return law.version() >= NewForms.RULES ? effects.at(law.timeMs()) : effects;
     }
 
-    /// How large the state can grow under version 2 of the rules and this roster's quotas.
-    public StateBound bound(Roster roster) {
-        long newAccounts = Math.max(0, roster.allAccounts() - allowances.accountsOpened());
+    /// How large the state can grow under this roster's quotas, from version 2 of the rules.
+    ///
+    /// @param addsExcess whether what a bank has above its quota comes on top, as from version 4
+    public StateBound bound(Roster roster, boolean addsExcess) {
+        long allAccounts = roster.allAccounts();
+        long allHolds = roster.allHolds();
+        for (int bank = 0; addsExcess && bank < banks.size(); bank++) {
+            Quotas quotas = roster.quotasOf(bank);
+            allAccounts += Math.max(0, banks.get(bank).usage().accountsOpened() - quotas.accounts());
+            allHolds += Math.max(0, holds.count(bank) - quotas.holds());
+        }
+        long newAccounts = Math.max(0, allAccounts - allowances.accountsOpened());
         return new StateBound(
                 accounts.count() + newAccounts,
-                Math.max(holds.count(), roster.allHolds()),
+                Math.max(holds.count(), allHolds),
                 Math.max(tree(Table.SETTLEMENTS).size(), roster.parameters().get(Parameter.FUNDING_REFERENCES)));
     }
 
@@ -163,7 +173,6 @@ public final class Rules {
     }
 
     private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Law law) {
-        long timeMs = law.timeMs();
         return switch (operation.kind()) {
             case TRANSFER -> transfers.apply(operation, ownHint, otherHint, law);
             case CANCEL -> Outcome.CANCELLED;
@@ -172,8 +181,8 @@ public final class Rules {
             case UNFREEZE -> accounts.setFrozen(operation.accountKey(), false);
             case CLOSE -> accounts.close(operation.accountKey());
             case HOLD -> holds.place(operation, law);
-            case POST_HOLD -> holds.decide(operation, true, timeMs);
-            case VOID_HOLD -> holds.decide(operation, false, timeMs);
+            case POST_HOLD -> holds.decide(operation, true, law);
+            case VOID_HOLD -> holds.decide(operation, false, law);
             case APPROVE_ISSUE, APPROVE_REDEEM, ISSUE, REDEEM ->
                 funding.apply(operation.bank(), (Operation.Funding) operation.operation(), law);
             case CLOSE_DAY -> businessDay.vote(operation.bank(), operation.amount(), law);
