@@ -1,3 +1,4 @@
+import { randomUUID } from "node:crypto";
 import { z } from "zod";
 import { shaped } from "../wire/json.js";
 
@@ -12,27 +13,33 @@ const statusSchema = z.object({
   height: z.bigint().optional(),
   /** As the payee's bank signed it, in Base64. Only the call that heard it has it. */
   verdict: z.string().optional(),
+  /** The id of a return's text, if that points to `id`. Its proof needs both. */
+  pointer: z.string().optional(),
 });
 
 /** What a pacs.002 says of one transaction. `ACSC` and `RJCT` are final. */
 export type PaymentStatus = z.output<typeof statusSchema>;
 
-/** Reads only a gateway's own pacs.002, which has no prefixes, and only fields that hold no text of a user's. */
+/**
+ * Reads only a gateway's own pacs.002, which has no prefixes, and only fields that hold no text of a user's. After the
+ * transactions comes an `RJCT` with `not_handled` for each message that was not sent.
+ */
 export function statusesIn(report: string): PaymentStatus[] {
-  return report
-    .split("<TxInfAndSts>")
-    .slice(1)
+  return ["TxInfAndSts", "OrgnlGrpInfAndSts"]
+    .flatMap((name) => report.match(new RegExp(`<${name}>.*?</${name}>`, "gs")) ?? [])
     .map((part) => {
-      const field = (name: string) => new RegExp(`<${name}>([^<]*)<`).exec(part)?.[1];
+
+const field = (name: string) => new RegExp(`<${name}>([^<]*)<`).exec(part)?.[1];
       const height = field("ClrSysRef")?.split("/")[0];
       return shaped(statusSchema, {
         id: field("StsId")?.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
-        status: field("TxSts"),
+        status: field("TxSts") ?? field("GrpSts"),
         code: field("Cd"),
         reason: field("AddtlInf"),
         servicerRef: field("AcctSvcrRef"),
         height: height === undefined ? undefined : BigInt(height),
         verdict: field("Vrdct"),
+ pointer: /<AddtlInf>pointed to by ([0-9a-f-]{36})</.exec(part)?.[1],
       });
     });
 }
@@ -45,19 +52,27 @@ const within = (path: string, ...xml: string[]) =>
 
 const text = (path: string, value: string | undefined) => (value === undefined ? "" : within(path, escaped(value)));
 
+const documentOf = (type: string, message: string) => `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:${type}">${message}</Document>`;
+
+const headerOf = (id: string, ...more: string[]) =>
+  within("GrpHdr", text("MsgId", id), text("CreDtTm", new Date().toISOString()), ...more);
+
 export function verdictOn(ref: string, status: "ACCP" | "RJCT", code?: string, account?: string): string {
-  return within(
-    "FIToFIPmtStsRpt/TxInfAndSts",
+  const verdict = within(
+    "TxInfAndSts",
     text("TxSts", status),
     text("StsRsnInf/Rsn/Cd", code),
     text("AcctSvcrRef", ref),
     text("OrgnlTxRef/CdtrAcct/Id/Othr/Id", account),
   );
+  return documentOf("pacs.002.001.10", within("FIToFIPmtStsRpt", headerOf(randomUUID().replaceAll("-", "")), verdict));
 }
 
 export interface Return {
   /** The `id` of the payment that this bank was credited. */
   originalId: string;
+  /** The bank that paid, if several have used that id. */
+  payer?: string;
   /** The bank's own name for this return, of up to 35 characters. Under the same one it is paid once. */
   returnId: string;
   /** A decimal string, up to what is left of the payment. */
@@ -66,21 +81,20 @@ export interface Return {
   code: string;
 }
 
-export function returnOf({ originalId, returnId, amount, code }: Return, currency: string): string {
-  const header = within(
-    "GrpHdr",
-    text("MsgId", returnId),
-    text("CreDtTm", new Date().toISOString()),
-    text("NbOfTxs", "1"),
-    text("SttlmInf/SttlmMtd", "CLRG"),
-  );
+/** All that the schemas take as a UETR. */
+const VERSION_4 = /^.{8}-.{4}-4.{3}-[89ab]/;
+
+export function returnOf({ originalId, payer, returnId, amount, code }: Return, currency: string): string {
+  const id = originalId.toLowerCase();
   const transaction = within(
     "TxInf",
     text("RtrId", returnId),
-    text("OrgnlUETR", originalId),
+    VERSION_4.test(id) ? text("OrgnlUETR", id) : text("OrgnlClrSysRef", id.replaceAll("-", "")),
     `<RtrdIntrBkSttlmAmt Ccy="${escaped(currency)}">${escaped(amount)}</RtrdIntrBkSttlmAmt>`,
+    text("InstdAgt/FinInstnId/ClrSysMmbId/MmbId", payer),
     text("RtrRsnInf/Rsn/Cd", code),
   );
-  const message = within("PmtRtr", header, transaction);
-  return `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.09">${message}</Document>`;
+  const header = headerOf(returnId, text("NbOfTxs", "1"), text("SttlmInf/SttlmMtd", "CLRG"));
+  return documentOf("pacs.004.001.09", within("PmtRtr", header, transaction));
+
 }

@@ -55,7 +55,7 @@ export type InboxMessage = z.output<typeof messageSchema>;
 /** The answer to a message. Until it `isFinal`, send the same bytes again, unless the reason is `id_expired`. */
 export interface Sent {
   isFinal: boolean;
-  /** One for each transaction. */
+  /** One for each transaction, and then an `RJCT` with `not_handled` for each message of another type beside a pacs.008. */
   statuses: PaymentStatus[];
   /** In place of those, for a camt.056 or a camt.029. */
   delivery?: z.output<typeof deliverySchema>;
@@ -174,15 +174,18 @@ export class Messages {
       receipt.id === offer.id && receipt.bank === offer.from,
       `the receipt is for ${receipt.id} of ${receipt.bank}`,
     );
-    return proofFile({ message: offer.xml, salt: offer.salt, receipt: parseJson(receipt.file) });
+    // With no salt, the file claims only that the id went to something else.
+    const salt = isSealedWith(receipt, offer) ? offer.salt : "";
+    return proofFile({ message: offer.xml, salt, receipt: parseJson(receipt.file) });
   }
 
-  /** The payer's, for a final status of a pacs.008 with one transaction. `meridian message prove` takes a bulk. */
-  async proofOfSent(xml: string, { id, servicerRef, verdict }: PaymentStatus): Promise<string> {
+  /** The payer's, for a final status of a message with one transaction. `meridian message prove` takes a bulk. */
+  async proofOfSent(xml: string, { id, servicerRef, verdict, pointer }: PaymentStatus): Promise<string> {
     check(id !== undefined && servicerRef !== undefined, "nothing on the ledger is sealed with this transaction");
     const receipt = parseJson((await this.#link.receipt(id)).file);
     const signed = verdict === undefined ? {} : { verdict, roster: await this.#link.read("roster/proof") };
-    return proofFile({ message: xml, salt: servicerRef, receipt, ...signed });
+    const pointed = pointer === undefined ? {} : { pointer: parseJson((await this.#link.receipt(pointer)).file) };
+    return proofFile({ message: xml, salt: servicerRef, receipt, ...pointed, ...signed });
   }
 
   #call(method: string, path: string, body?: Call["body"]): Promise<Reply> {
@@ -195,6 +198,12 @@ export class Messages {
       SILENCE_MS,
     );
   }
+}
+
+/** Compares bytes 2 to 23 of the seal, as the gateway does. A ticket has the seal from its byte 42. */
+function isSealedWith(receipt: Receipt, { ticket, amount }: Offer): boolean {
+  const mayBeIts = receipt.kind === "cancel" || (receipt.kind === "transfer" && receipt.amount === amount);
+  return mayBeIts && receipt.reference?.slice(2 * 2, 2 * 24) === ticket.slice(2 * 44, 2 * 66);
 }
 
 const proofFile = (parts: object) => `${stringify({ format: "meridian-payment/1", ...parts }, null, 2)}\n`;

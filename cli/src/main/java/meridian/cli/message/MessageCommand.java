@@ -237,11 +237,17 @@ public final class MessageCommand extends CommandGroup {
                             paramLabel = "CODE",
                             defaultValue = "MS03",
                             description = "Such as AC04, or FOCR after a recall (default: MS03, none given).")
-                    String code)
+                    String code,
+            @Option(
+                            names = "--payer",
+                            paramLabel = "BANK",
+                            defaultValue = "",
+                            description = "The bank that paid, if several have used the id.")
+                    String payer)
             throws IOException, InterruptedException {
         Genesis genesis = side.dir.open().genesis();
         var sum = BigDecimal.valueOf(Amount.parse(amount, genesis.decimals()), genesis.decimals());
-        requireDone(side.send(Drafts.returnOf(Spellings.id(original), returnId, sum, genesis.currency(), code)));
+        requireDone(side.send(Drafts.returnOf(Spellings.id(original), payer, returnId, sum, genesis.currency(), code)));
     }
 
     @Command(name = "outcome", description = "Print what became of an offer in the inbox.")
@@ -290,6 +296,9 @@ public final class MessageCommand extends CommandGroup {
 
     private static void requireFinal(Sent sent) {
         for (Sent.Status each : sent.statuses()) {
+            if (each.isNotHandled())
+                throw new CommandFailure(
+                        "only the file's pacs.008 was sent; send each other type of message in a file of its own");
             if (each.isExpired())
                 throw new CommandFailure(
                         each.id() + " is before the horizon of ids, and may have been paid; look in the statements");

@@ -101,6 +101,13 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
         return await(gateway.withOwnFloor().calendar(day.asOf(), patience)).dateOf(day.number());
     }
 
+    /// The same for the day in which a report [since a height][#since] begins.
+    public Optional<LocalDate> dateAtStartOf(Day stretch) {
+        FeedEntry end = feed().find(stretch.firstHeight(), stretch.lastHeight(), DayBounds::endsDay);
+        return dateOf(
+                end == null ? stretch : new Day(end.amount(), stretch.firstHeight(), end.height(), stretch.asOf()));
+    }
+
     /// Ledger time in the day's last block. It is proven through the vote that closed the day, so it is
     /// unavailable for a day that a change of the roster closed in a block with no operation.
     public Instant timeOfClose(Day day) {

@@ -63,7 +63,14 @@ final class DayRoutes {
         int restarts = (int) call.request().queryNumber("restarts", 0, Integer.MAX_VALUE);
         return run(call, days -> {
             Statement statement = isWholeDay ? days.today(only) : days.since(fromHeight, restarts, only);
-            return answer(call, statement, kind, only, () -> LocalDate.ofInstant(statement.readAt(), ZoneOffset.UTC));
+            Day day = statement.day();
+            return answer(
+                    call,
+                    statement,
+                    kind,
+                    only,
+                    () -> (isWholeDay || kind != Kind.REPORT ? days.dateOf(day) : days.dateAtStartOf(day))
+                            .orElse(LocalDate.ofInstant(statement.readAt(), ZoneOffset.UTC)));
         });
     }
 

@@ -57,13 +57,23 @@ public final class Drafts {
     /// @param original that payment's id in the inbox or the feed
     /// @param returnId the bank's own name for this return. Under the same one it is paid once
     public static byte[] returnOf(UUID original, String returnId, BigDecimal amount, String currency, String code) {
+        return returnOf(original, "", returnId, amount, currency, code);
+    }
+
+    /// The same where several banks have paid under that id.
+    ///
+    /// @param payer the name of the bank that is meant, or empty
+    public static byte[] returnOf(
+            UUID original, String payer, String returnId, BigDecimal amount, String currency, String code) {
         requireCode(code);
         if (!returnId.matches("\\P{Cc}{1,35}") || returnId.isBlank())
             throw new Invalid("malformed_message", "a return's id has 1 to 35 characters");
         return write("pacs.004.001.09", "PmtRtr", returnId, Instant.now(), xml -> {
             xml.text("NbOfTxs", "1").nested(METHOD, "CLRG").close();
-            xml.open("TxInf").text("RtrId", returnId).text("OrgnlUETR", original.toString());
+            xml.open("TxInf").text("RtrId", returnId).text("OrgnlUETR", Ids.uetr(original));
+            if (Ids.uetr(original).isEmpty()) xml.text("OrgnlClrSysRef", Ids.compact(original));
             xml.amount("RtrdIntrBkSttlmAmt", currency, amount.toPlainString());
+            if (!payer.isEmpty()) xml.open("InstdAgt").nested(AGENT, payer).close();
             xml.open("RtrRsnInf").nested(REASON, code);
         });
     }

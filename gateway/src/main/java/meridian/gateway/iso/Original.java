@@ -27,6 +27,8 @@ public record Original(
         Particulars particulars) {
     private static final Pattern PLACE = Pattern.compile("([1-9][0-9]{0,17})/([0-9]{1,9})");
 
+    private static final Pattern COMPACT_ID = Pattern.compile("[0-9a-f]{32}");
+
     /// In the ledger's order.
     public record Place(long height, int index) {}
 
@@ -85,9 +87,11 @@ public record Original(
                         + " OrgnlTxRef/DbtrAgt, or its ClrSysRef as OrgnlClrSysRef");
     }
 
-    /// The one that it gives outright, or null.
+    /// The one that it gives outright, or null. The schema takes only version 4 as a UETR, so any id can also be
+    /// an `OrgnlClrSysRef` without its dashes. Beside another name, that is its sender's own.
     public @Nullable UUID id() {
-        return references.uetr().isEmpty() ? null : UUID.fromString(references.uetr());
+        if (!references.uetr().isEmpty()) return UUID.fromString(references.uetr());
+        return COMPACT_ID.matcher(place).matches() && !hasTxId() && messageId.isEmpty() ? Pacs002.idIn(place) : null;
     }
 
     /// Those that it would have with no UETR. Empty unless all that makes them is quoted.

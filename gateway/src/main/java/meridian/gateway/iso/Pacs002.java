@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -44,10 +45,11 @@ public final class Pacs002 {
             String payeeVerdict) {
         /// For the payer's bank.
         static Entry of(Payment payment, Settlement settlement, String payeeVerdict) {
-            return of(payment.message(), payment.transaction().references(), settlement, payeeVerdict);
+            return of(payment.message(), payment.transaction().references(), settlement, payeeVerdict, "");
         }
 
-        static Entry of(Message message, References references, Settlement settlement, String payeeVerdict) {
+        static Entry of(
+                Message message, References references, Settlement settlement, String payeeVerdict, String note) {
             Answer answer = settlement.answer();
             Verdict verdict = Verdict.of(answer);
             boolean isCertified = answer.status().isCertified();
@@ -59,13 +61,19 @@ public final class Pacs002 {
                     verdict,
                     List.of(
                             verdict.detail().equals(Settlement.CONTENT_NOT_COMPARED) ? ONLY_STORED_FIELDS : "",
-                            settlement.warning()),
+                            settlement.warning(),
+                            note),
                     settlement.salt(),
                     isCertified ? answer.height() : 0,
                     answer.index(),
                     isCertified ? answer.basis().label() : "",
                     payeeVerdict);
         }
+    }
+
+    /// Reads the 32 hexadecimal digits of a `StsId`.
+    public static UUID idIn(String compact) {
+        return new UUID(HexFormat.fromHexDigitsToLong(compact, 0, 16), HexFormat.fromHexDigitsToLong(compact, 16, 32));
     }
 
     /// Reports on every message that was not handled, and on every payment in order.

@@ -108,7 +108,7 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
         return cuttings;
     }
 
-    private static List<Element> sharedBy(Element message) {
+    static List<Element> sharedBy(Element message) {
         return Stream.concat(message.at("GrpHdr").stream().map(Posted::forOne), message.at("OrgnlGrpInf").stream())
                 .toList();
     }

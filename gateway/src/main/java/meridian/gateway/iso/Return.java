@@ -7,6 +7,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.protocol.agent.AgentKey;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,18 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param transaction see [Recast]
 /// @param name its `RtrId`, or empty
+/// @param contentByUetr its content with its payment's id as `OrgnlUETR`, where the [Drafts] of 4.0.0 put any id
 public record Return(
         UUID id,
         Message message,
         Message.Transaction transaction,
         String name,
         Original original,
-        ReturnParties parties) {
+        ReturnParties parties,
+        Hash contentByUetr) {
+    /// In a report, before the id of a return's text if that points to another. A proof needs its receipt too.
+    public static final String POINTER_NOTE = "pointed to by ";
+
     /// The payment that a bank was credited.
     public record Credit(UUID id, AccountId from, AccountId to, long amount) {}
 
@@ -53,21 +59,36 @@ public record Return(
                                         .orElse(null),
                                 RouteTerms.customerAt(each, "RtrChain", "Dbtr"),
                                 RouteTerms.customerAt(each, "RtrChain", "Cdtr"),
-                                original.particulars().debtor())));
+                                original.particulars().debtor()),
+                        contentByUetr(message, read, header, each, original)));
             }
         }
         return all;
     }
 
+    private static Hash contentByUetr(
+            Message message, Message.Transaction read, Element header, Element sent, Original original) {
+        UUID payment = original.id();
+        if (payment == null || !original.references().uetr().isEmpty()) return read.content();
+        var parts = new ArrayList<>(Posted.sharedBy(header));
+        parts.add(sent.holding(sent.children().stream()
+                .map(part -> part.name().equals("OrgnlClrSysRef") ? Element.of("OrgnlUETR", payment.toString()) : part)
+                .toList()));
+        return Recast.read(new Posted.Other(message.version(), header.holding(parts), false))
+                .transactions()
+                .getFirst()
+                .content();
+    }
+
     /// With the id that it has however it names this payment.
     public Return of(UUID payment) {
         UUID own = Original.idOfReturn(payment.toString(), name, message.id());
-        return new Return(own, message, transaction, name, original, parties);
+        return new Return(own, message, transaction, name, original, parties, contentByUetr);
     }
 
     /// Whether its text alone gives its id. Otherwise that may come from the payment that it finds.
     public boolean showsItsId() {
-        return !original.references().uetr().isEmpty();
+        return original.id() != null;
     }
 
     /// It is 0 if it has a `RtrId`, and otherwise stands for its date.
@@ -115,7 +136,7 @@ public record Return(
                 new Identity(id, "", 0, own, own, "", "", false),
                 Instruction.Twins.NONE,
                 transaction.content(),
-                transaction.content(),
+                contentByUetr,
                 transaction.variants(),
                 credit == null ? null : credit.to,
                 credit == null ? null : credit.from,
@@ -127,6 +148,11 @@ public record Return(
     /// Schemes differ on where a report has the `RtrId`.
     public Pacs002.Entry status(Settlement settlement) {
         References quoted = original.references();
-        return Pacs002.Entry.of(message, new References(name, quoted.endToEnd(), name, quoted.uetr()), settlement, "");
+        return Pacs002.Entry.of(
+                message,
+                new References(name, quoted.endToEnd(), name, quoted.uetr()),
+                settlement,
+                "",
+                settlement.id().equals(id) ? "" : POINTER_NOTE + id);
     }
 }

@@ -20,9 +20,8 @@ public record SealedTransaction(Payment payment, Seal seal) {
             for (Hash content : payment.instruction().contents()) {
                 Seal seal = Seal.of(keyId.getAsInt(), salt, content);
                 if (!(isTransfer ? Seal.binds(stored, salt, content) : seal.matches(stored))) continue;
-                require(
-                        !Seal.onlyHeldAPlace(stored),
-                        "this cancel only keeps the id from being used, and the transaction may have been paid under another");
+                requireRejection(stored);
+
                 return new SealedTransaction(payment, seal);
             }
         }
@@ -31,5 +30,12 @@ public record SealedTransaction(Payment payment, Seal seal) {
                         ? "cannot tell: the transaction has an element that versions of the schema shape differently, and may"
                                 + " have been paid in another; check the message as the payer's bank sent it, with its salt"
                         : "this is not the transaction that was paid, or not its salt");
+    }
+
+    /// Fails for a cancel that says nothing of the transaction with its id.
+    public static void requireRejection(Reference stored) {
+        require(
+                !Seal.onlyHeldAPlace(stored),
+                "this cancel only keeps the id from being used, and the transaction may have been paid under another");
     }
 }

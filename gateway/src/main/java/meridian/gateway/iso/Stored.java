@@ -38,6 +38,11 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
     /// The id that stands in for this one, or null. Release 3.0.0 paid identifiers that have surplus spaces under an id
     /// of their own, and pointed to that from the tidy one. A return points from the id that its text gives.
     public @Nullable UUID pointsTo() {
+        return targetOf(operation);
+    }
+
+    /// The same of any operation.
+    public static @Nullable UUID targetOf(Operation operation) {
         if (!(operation instanceof Operation.Cancel cancel)) return null;
         var bytes = ByteBuffer.wrap(cancel.reference().bytes());
         if (bytes.remaining() != POINTER_BYTES || bytes.get() != POINTER) return null;

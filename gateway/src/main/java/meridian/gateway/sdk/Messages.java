@@ -129,7 +129,10 @@ public final class Messages {
                 ? "/v1/feed/" + Json.integer(message.json(), "height") + "/" + Json.integer(message.json(), "index")
                         + "/receipt"
                 : pathOf(message) + "/proof";
-        return unlessPending(path).map(receipt -> PaymentProof.file(message.xml(), message.text("salt"), receipt));
+        return unlessPending(path)
+                .map(receipt -> message.isOffer()
+                        ? PaymentProof.fileOfOffer(message, receipt)
+                        : PaymentProof.file(message.xml(), message.text("salt"), receipt));
     }
 
     /// The payer's, by id, for each transaction that the ledger has decided. Each shows only
@@ -138,15 +141,23 @@ public final class Messages {
         Posted posted = Pacs008.readAndKeep(xml, null, Integer.MAX_VALUE);
         List<byte[]> transactions =
                 PaymentProof.movesMoney(posted) ? posted.recast().cuttings() : List.of();
-        if (transactions.isEmpty() || transactions.size() != sent.statuses().size())
+        if (transactions.isEmpty()
+                || transactions.size()
+                        != sent.statuses().stream()
+                                .filter(each -> !each.isNotHandled())
+                                .count())
             throw new Invalid("malformed_message", "this is not a payment or a return with its status report");
         var proofs = new LinkedHashMap<UUID, JsonNode>();
+        List<Optional<UUID>> pointers = sent.pointers();
         JsonNode roster = null;
         for (int i = 0; i < transactions.size(); i++) {
             Sent.Status status = sent.statuses().get(i);
             if (status.id() == null || !status.position().matches("[0-9]+/[0-9]+")) continue;
             JsonNode receipt = Json.parse(routes.call("/v1/feed/" + status.position() + "/receipt" + READ, null));
             var file = PaymentProof.file(new String(transactions.get(i), UTF_8), status.servicerRef(), receipt);
+            UUID pointer = pointers.get(i).orElse(null);
+            if (pointer != null)
+                file.set("pointer", Json.parse(routes.call("/v1/transfers/" + pointer + "/receipt" + READ, null)));
             if (!status.verdict().isEmpty() && !status.servicerRef().isEmpty()) {
                 long height = Json.integer(receipt, "height");
                 if (roster == null || Json.integer(roster, "height") < height)

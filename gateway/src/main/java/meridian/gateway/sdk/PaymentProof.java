@@ -1,35 +1,25 @@
 package meridian.gateway.sdk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.UUID;
 import meridian.gateway.exchange.SignedVerdict;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Directory;
-import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Kind;
-import meridian.gateway.iso.Pacs008;
-import meridian.gateway.iso.Payers;
-import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Posted;
-import meridian.gateway.iso.Return;
-import meridian.gateway.iso.Route;
-import meridian.gateway.iso.Router;
 import meridian.gateway.iso.Seal;
-import meridian.gateway.iso.SealedTransaction;
-import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
-import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Outcome;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.RosterProof;
 import meridian.protocol.proof.Verified;
@@ -45,7 +35,8 @@ import tools.jackson.databind.node.ObjectNode;
 /// What a file proves of one transaction: its final status at the bank that the receipt names, and what the
 /// payee's bank said. The file only bundles parts that each carry their own proof, so anyone can put it together.
 ///
-/// @param status without its code if the payee rejected it and the file lacks the verdict, since the ledger hides that
+/// @param status without its code if the payee rejected it and the file lacks the verdict, since the ledger hides
+///     that. It is `PDNG` if the file has no salt and the id has paid the message's amount
 /// @param word null unless the file has the payee's signed verdict
 public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nullable Word word) {
     public static final String FORMAT = "meridian-payment/1";
@@ -58,6 +49,19 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
                 .put("message", message)
                 .put("salt", salt)
                 .set("receipt", receipt);
+    }
+
+    /// The payee's. It has no salt if the offer's id went to something else, and so claims only that.
+    static ObjectNode fileOfOffer(InboxMessage offer, JsonNode receipt) {
+        byte[] stored = Seal.untagged(
+                Reference.of(HexFormat.of().parseHex(receipt.path("reference").asString(""))));
+        String kind = Json.text(receipt, "kind");
+        boolean isItsOwn = Arrays.equals(
+                        stored, Seal.untagged(Ticket.parse(offer.text("ticket")).seal()))
+                && (kind.equals("cancel")
+                        || (kind.equals("transfer")
+                                && Json.text(receipt, "amount").equals(offer.text("amount"))));
+        return file(offer.xml(), isItsOwn ? offer.text("salt") : "", receipt);
     }
 
     /// Unless its key has been replaced by now, when it would only spoil the file.
@@ -90,7 +94,7 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
     /// @throws MalformedException with the reason, if any part proves nothing or belongs to another payment
     public static Verified<PaymentProof> verify(JsonNode file, Verifier verifier, Path directory) {
         Json.requireFormat(file, FORMAT);
-        Json.allowOnly(file, "format", "message", "salt", "receipt", "verdict", "roster");
+        Json.allowOnly(file, "format", "message", "salt", "receipt", "pointer", "verdict", "roster");
         require(file.has("verdict") == file.has("roster"), "a verdict goes with the proof of a roster");
         Genesis genesis = verifier.genesis();
         JsonNode shown = Json.child(file, "receipt");
@@ -99,97 +103,52 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         // A receipt that passes has these names only with their proof.
         List<String> banks =
                 shown.path("banks").valueStream().map(JsonNode::asString).toList();
-        var router = new Router(Directory.forReceipt(directory, genesis.roster(), banks), genesis.currency());
-        Payment payment = transactionIn(file, receipt, router.directory(), genesis);
-        Seal seal = sealOf(payment, receipt, file);
-
-        boolean isPaid = isPaid(receipt);
-        Verdict status = isPaid ? Verdict.PAID : Verdict.ofUnpaid(receipt, seal);
-        String payer = Json.text(shown, "bank");
+        Directory listed = Directory.forReceipt(directory, genesis.roster(), banks);
+        var shownMessage = ProvenMessage.read(Json.text(file, "message"), listed, genesis);
+        String salt = file.path("salt").asString("");
+        shownMessage.requireItsId(
+                receipt,
+                !salt.isEmpty(),
+                file.has("pointer")
+                        ? verifier.receipt(Json.child(file, "pointer")).value()
+                        : null);
+        Seal seal = salt.isEmpty()
+                ? null
+                : shownMessage.sealIn(receipt, Json.parsed(file, "salt", hex -> Bytes.fromHex(hex, Seal.SALT_BYTES)));
+        Verdict status = shownMessage.statusBy(receipt, seal);
         var lines = new ArrayList<String>();
-        SignedVerdict.Word word = null;
+        SignedVerdict verdict = null;
         if (file.has("verdict")) {
+            if (seal == null) throw new MalformedException("a verdict goes with a salt");
             var ref = Ticket.Ref.of(
-                    receipt.proof().bank(),
-                    receipt.operation().id(),
-                    seal.reference(),
-                    payment.instruction().amount());
-            word = checkVerdict(file, verifier, receipt, ref, lines);
-        }
-        if (status.detail().equals(BY_PAYEE)) status = Verdict.rejected(word == null ? "" : word.code(), BY_PAYEE);
-        lines.addFirst(
-                isPaid
-                        ? "ACSC: " + payer + " has paid this message"
-                        : "%s (%s): %s has not paid this message, and has used up its id"
-                                .formatted(("RJCT " + status.code()).strip(), status.detail(), payer));
-        lines.add(proven.statement());
-        if (receipt.operation() instanceof Operation.Transfer transfer && isPaid) {
-            Route route = payment.transaction().route();
-            int named = router.bankOf(route.payeeAgent());
+                    receipt.proof().bank(), receipt.operation().id(), seal.reference(), shownMessage.amount());
+            verdict = checkVerdict(file, verifier, receipt, ref, lines);
             require(
-                    named < 0 || named == transfer.to().bank(),
-                    "the money went to another bank than the message names, by the directory as it is now");
-            if (!payment.message().version().startsWith("pacs.004")
-                    && router.compare(route.creditor(), route.payeeAgent(), transfer.to()) != Router.Match.SAME)
-                lines.add("the directory does not show " + Json.text(shown, "to")
-                        + " as the creditor's account; check that it is");
+                    !(status.detail().equals(BY_PAYEE) && verdict.word().accepts()),
+                    "the verdict is not the rejection that the cancel follows");
         }
+        SignedVerdict.Word word = verdict == null ? null : verdict.word();
+        if (status.detail().equals(BY_PAYEE)) status = Verdict.rejected(word == null ? "" : word.code(), BY_PAYEE);
+        lines.addFirst(headline(status, Json.text(shown, "bank")));
+        lines.add(proven.statement());
+        lines.addAll(shownMessage.caveats(
+                status.equals(Verdict.PAID) ? receipt.operation() : null,
+                verdict,
+                shown.path("to").asString("")));
         return new Verified<>(new PaymentProof(status, receipt, word), String.join("\n", lines));
     }
 
-    private static boolean isPaid(Receipt receipt) {
-        return receipt.operation() instanceof Operation.Transfer && receipt.outcome() == Outcome.APPLIED;
-    }
-
-    private static Payment transactionIn(JsonNode file, Receipt receipt, Directory directory, Genesis genesis) {
-        var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
-        try {
-            byte[] message = Json.text(file, "message").getBytes(UTF_8);
-            Posted posted = Pacs008.readAndKeep(message, null, Short.MAX_VALUE);
-            require(movesMoney(posted), "its message moves no money");
-            List<Payment> payments =
-                    translator.translate(posted.recast().document().messages());
-            require(payments.size() == 1, "its message must have one transaction");
-            Identity identity = payments.getFirst().instruction().identity();
-            UUID id = receipt.operation().id();
-            // It may have been paid under a kindred id, but only the use of its own keeps it from being paid.
-            Return returned = posted.kind() == Kind.RETURN
-                    ? Return.allIn(posted.recast(), genesis.roster()).getFirst()
-                    : null;
-            boolean isItsId = returned != null
-                    ? id.equals(returned.id()) || (isPaid(receipt) && !returned.showsItsId())
-                    : isPaid(receipt) ? identity.mayHave(id) : id.equals(identity.id(genesis.roster()));
-            boolean isAnnouncement = !isPaid(receipt)
-                    && payments.getFirst().transaction().route().settlesElsewhere()
-                    && id.equals(identity.announcementId());
-            require(isItsId || (isAnnouncement && returned == null), "the receipt is of another id than the message's");
-            return payments.getFirst();
-        } catch (Invalid refusal) {
-            throw new MalformedException("its message cannot be read: " + refusal.explanation());
-        }
-    }
-
-    /// A bank's own cancel has no seal, so there only the id binds the message.
-    private static Seal sealOf(Payment payment, Receipt receipt, JsonNode file) {
-        Operation operation = receipt.operation();
-        var stored = switch (operation) {
-            case Operation.Transfer transfer -> {
-                // The payer's bank made the seal, and could have put it on any transfer.
-                require(transfer.amount() == payment.instruction().amount(), "the message has another amount");
-                yield transfer.reference();
-            }
-            case Operation.Cancel cancel -> cancel.reference();
-            default -> throw new MalformedException("the receipt is of neither a transfer nor a cancel");
-        };
-        if (operation instanceof Operation.Cancel && stored.isEmpty()) return new Seal(stored, "", 0);
-        byte[] salt = Json.parsed(file, "salt", hex -> Bytes.fromHex(hex, Seal.SALT_BYTES))
-                .array();
-        return SealedTransaction.among(List.of(payment), stored, salt, operation instanceof Operation.Transfer)
-                .seal();
+    private static String headline(Verdict status, String payer) {
+        if (status.equals(Verdict.PAID)) return "ACSC: " + payer + " has paid this message";
+        if (!status.isRejection())
+            return payer
+                    + " has used up this message's id on its amount; with no salt, the file does not show whether that was for this message";
+        return "%s (%s): %s has not paid this message, and has used up its id"
+                .formatted(("RJCT " + status.code()).strip(), status.detail(), payer);
     }
 
     /// A roster from before the payment could hold a key that was revoked by then.
-    private static SignedVerdict.Word checkVerdict(
+    private static SignedVerdict checkVerdict(
             JsonNode file, Verifier verifier, Receipt receipt, Ticket.Ref ref, List<String> lines) {
         SignedVerdict verdict = verdictIn(Json.text(file, "verdict"));
         SignedVerdict.Word word = verdict.word();
@@ -204,7 +163,7 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         Roster roster = proof.roster();
         int payee = verdict.stamp().root().payee();
         require(isOwnKey(verdict.stamp(), roster), "the verdict's key is not its bank's in this roster");
-        var account = new AccountId(payee, word.account());
+        AccountId account = verdict.account();
         if (receipt.operation() instanceof Operation.Transfer transfer)
             require(word.accepts() && transfer.to().equals(account), "the transfer is not what the verdict accepts");
         String name = roster.bank(payee).name();
@@ -213,6 +172,6 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
                         name,
                         word.accepts() ? "accepted it for " + account.format(name) : "rejected it with " + word.code(),
                         proof.height()));
-        return word;
+        return verdict;
     }
 }

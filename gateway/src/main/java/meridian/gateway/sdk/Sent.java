@@ -2,19 +2,23 @@ package meridian.gateway.sdk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import meridian.client.Reasons;
 import meridian.gateway.iso.Element;
+import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Return;
 import meridian.protocol.json.Json;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /// The gateway's answer to a message.
 ///
-/// @param statuses one for each transaction, or one in all for a message that moves nothing
+/// @param statuses one for each transaction, or one in all for a message that moves nothing. After them comes an
+///     `RJCT` with `not_handled` for each message of another type in the document
 /// @param text a pacs.002, or JSON for a message that moves nothing
 public record Sent(List<Status> statuses, String text) {
     /// Text that it lacks is empty.
@@ -42,6 +46,11 @@ public record Sent(List<Status> statuses, String text) {
             return reason.equals(Reasons.ID_EXPIRED);
         }
 
+        /// It is of a whole message, which was not sent since its document holds a pacs.008 too.
+        public boolean isNotHandled() {
+            return reason.equals("not_handled");
+        }
+
         public boolean isRejected() {
             return status.equals("RJCT");
         }
@@ -50,12 +59,8 @@ public record Sent(List<Status> statuses, String text) {
             String id = entry.text("StsId");
             List<Element> details = entry.at("StsRsnInf", "AddtlInf");
             return new Status(
-                    id.isEmpty()
-                            ? null
-                            : new UUID(
-                                    HexFormat.fromHexDigitsToLong(id, 0, 16),
-                                    HexFormat.fromHexDigitsToLong(id, 16, 32)),
-                    entry.text("TxSts"),
+                    id.isEmpty() ? null : Pacs002.idIn(id),
+                    entry.text("TxSts") + entry.text("GrpSts"),
                     entry.text("StsRsnInf", "Rsn", "Cd"),
                     details.isEmpty() ? "" : details.getFirst().text(),
                     entry.text("AcctSvcrRef"),
@@ -72,12 +77,25 @@ public record Sent(List<Status> statuses, String text) {
             String reason = json.path("reason").asString("");
             return new Sent(List.of(new Status(null, Json.text(json, "status"), "", reason, "", "", "")), text);
         }
-        return new Sent(
-                Pacs008.readAndKeep(answer, null, Integer.MAX_VALUE).others().stream()
-                        .flatMap(report -> report.message().at("TxInfAndSts").stream())
-                        .map(Status::in)
-                        .toList(),
-                text);
+        return new Sent(entriesIn(answer).stream().map(Status::in).toList(), text);
+    }
+
+    private static List<Element> entriesIn(byte[] answer) {
+        return Pacs008.readAndKeep(answer, null, Integer.MAX_VALUE).others().stream()
+                .flatMap(report -> Stream.of("TxInfAndSts", "OrgnlGrpInfAndSts")
+                        .flatMap(part -> report.message().at(part).stream()))
+                .toList();
+    }
+
+    /// For each status of a report, the id that points to its own, if one does.
+    List<Optional<UUID>> pointers() {
+        return entriesIn(text.getBytes(UTF_8)).stream()
+                .map(entry -> entry.at("StsRsnInf", "AddtlInf").stream()
+                        .map(Element::text)
+                        .filter(note -> note.startsWith(Return.POINTER_NOTE))
+                        .map(note -> UUID.fromString(note.substring(Return.POINTER_NOTE.length())))
+                        .findFirst())
+                .toList();
     }
 
     /// Until it is, send the same bytes again.

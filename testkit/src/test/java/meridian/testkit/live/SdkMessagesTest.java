@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
@@ -20,10 +21,13 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.client.ClientSettings;
 import meridian.client.host.GatewayConfig;
 import meridian.client.host.GatewayHost;
 import meridian.gateway.exchange.SignedVerdict;
+import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Drafts;
 import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.json.Invalid;
@@ -44,6 +48,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -141,6 +147,92 @@ class SdkMessagesTest {
                 payer.proof(told).orElseThrow()))
             assertTrue(verify(proof).statement().startsWith("ACSC: B02 has paid"));
         assertOnlyItsMessageVerifies(payer.proof(told).orElseThrow(), "AC04");
+    }
+
+    @Test
+    void theProofOfARejectedReturnPassesHoweverItNamesItsPaymentAndOnlyWithItsPointer() throws Exception {
+        Settled paid = settle("9.00", "");
+        var proofs = new ArrayList<JsonNode>();
+        for (String name : List.of("P-1", "P-2")) {
+            byte[] xml = new String(Drafts.returnOf(paid.id, name, BigDecimal.TEN, "EUR", "AC04"), UTF_8)
+                    .replaceFirst(
+                            "<OrgnlUETR>.*</OrgnlUETR>",
+                            "<OrgnlClrSysRef>" + paid.sent.first().position() + "</OrgnlClrSysRef>")
+                    .getBytes(UTF_8);
+            proofs.addAll(payee.proofs(xml, payee.send(xml, PATIENCE)).values());
+            assertEquals("AM09", verify(proofs.getLast()).value().status().code());
+        }
+
+        assertFails(proofs.getFirst(), "another id", json -> json.remove("pointer"));
+        assertFails(
+                proofs.getFirst(),
+                "another id",
+                json -> json.set("pointer", proofs.getLast().get("pointer")));
+        assertFails(
+                proofs.getFirst(), "only points", json -> json.put("salt", "").set("receipt", json.remove("pointer")));
+    }
+
+    /// The payer uses the id of its offer of 10.00 for a plain transfer, with none or a part of the offer's seal.
+    @ParameterizedTest
+    @CsvSource({"11.00, false, RJCT AM05", "10.00, false, B01 has used up", "11.00, true, RJCT AM05"})
+    void thePayeeCanProveThatTheIdOfAnOfferWentToSomethingElse(String amount, boolean hasSeal, String proven)
+            throws Exception {
+        UUID id = UUID.randomUUID();
+        var _ = payer.sendOnce(payment(id, "B02-1", "10.00"), Duration.ofMillis(100));
+        InboxMessage offer =
+                await(payee, each -> each.isOffer() && each.id().orElseThrow().equals(id));
+        String reference =
+                hasSeal ? Ticket.parse(offer.text("ticket")).seal().hex().substring(0, 48) : "";
+        Path file = Files.writeString(
+                dir.resolve("instead.csv"),
+                "id,from,to,amount,reference\n%s,B01-1,B02-1,%s,%s\n".formatted(id, amount, reference));
+        cluster.run("submit", file).succeeded();
+        var _ = await(payee, each -> each.isOutcome() && each.ref().equals(offer.ref()));
+
+        String statement = verify(payee.proof(offer).orElseThrow()).statement();
+        assertTrue(statement.startsWith(proven), statement);
+    }
+
+    @Test
+    void aPaymentsProofWithoutItsSaltShowsNoRejection() throws Exception {
+        var proof = (ObjectNode) settle("2.00", "").ofPayee;
+        assertEquals("PDNG", verify(proof.put("salt", "")).value().status().status());
+    }
+
+    @Test
+    void aFileWithAMessageThatIsNotHandledFailsTheCommand() throws Exception {
+        String both = Stream.of(
+                        payment(UUID.randomUUID(), "B02-1", "0"),
+                        Drafts.returnOf(UUID.randomUUID(), "R", BigDecimal.ONE, "EUR", "AC04"))
+                .map(xml -> new String(xml, UTF_8).replaceFirst("<[?].*?[?]>", ""))
+                .collect(Collectors.joining("", "<File>", "</File>"));
+
+        assertEquals(
+                List.of("zero_amount", "not_handled"),
+                payer.send(both.getBytes(UTF_8), PATIENCE).statuses().stream()
+                        .map(Sent.Status::reason)
+                        .toList());
+        cluster.run("message send B01", Files.writeString(dir.resolve("both.xml"), both))
+                .failedWith("only the file's pacs.008");
+    }
+
+    @Test
+    void aPaymentWithNoUetrIsReturnedOnceByTheDraftsOfEitherRelease() throws Exception {
+        UUID id = UUID.fromString("56d6bc36-6e9f-8b11-8000-000000000001");
+        Path file =
+                Files.writeString(dir.resolve("plain.csv"), "id,from,to,amount\n%s,B04-1,B02-1,9.00\n".formatted(id));
+        cluster.run("submit", file).succeeded();
+        byte[] draft = Drafts.returnOf(id, "N-1", BigDecimal.ONE, "EUR", "AC04");
+        String former = new String(draft, UTF_8)
+                .replaceFirst("<OrgnlClrSysRef>.*</OrgnlClrSysRef>", "<OrgnlUETR>" + id + "</OrgnlUETR>");
+
+        Sent.Status paid = payee.send(former.getBytes(UTF_8), PATIENCE).first();
+        assertEquals("ACSC", paid.status());
+        assertEquals(paid, payee.send(draft, PATIENCE).first());
+
+        Files.writeString(file, "id,from,to,amount\n%s,B05-1,B02-1,0.01\n".formatted(id));
+        cluster.run("submit", file).succeeded();
+        cluster.run("message return B02 " + id + " 2.00 --id N-2 --payer B04").succeeded();
     }
 
     @Test
@@ -255,6 +347,12 @@ class SdkMessagesTest {
                         Drafts.returnOf(UUID.randomUUID(), "<R&1>", BigDecimal.ONE, "EUR", "AC04"),
                         "pacs.004.001.09",
                         "//RtrId"));
+        assertEquals(
+                List.of("B01"),
+                select(
+                        Drafts.returnOf(new UUID(0x8000, 1), "B01", "R", BigDecimal.ONE, "EUR", "AC04"),
+                        "pacs.004.001.09",
+                        "//InstdAgt"));
     }
 
     private static List<String> select(byte[] draft, String schema, String nodes) throws Exception {
