@@ -28,8 +28,7 @@ export function statusesIn(report: string): PaymentStatus[] {
   return ["TxInfAndSts", "OrgnlGrpInfAndSts"]
     .flatMap((name) => report.match(new RegExp(`<${name}>.*?</${name}>`, "gs")) ?? [])
     .map((part) => {
-
-const field = (name: string) => new RegExp(`<${name}>([^<]*)<`).exec(part)?.[1];
+      const field = (name: string) => new RegExp(`<${name}>([^<]*)<`).exec(part)?.[1];
       const height = field("ClrSysRef")?.split("/")[0];
       return shaped(statusSchema, {
         id: field("StsId")?.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
@@ -39,7 +38,7 @@ const field = (name: string) => new RegExp(`<${name}>([^<]*)<`).exec(part)?.[1];
         servicerRef: field("AcctSvcrRef"),
         height: height === undefined ? undefined : BigInt(height),
         verdict: field("Vrdct"),
- pointer: /<AddtlInf>pointed to by ([0-9a-f-]{36})</.exec(part)?.[1],
+        pointer: /<AddtlInf>pointed to by ([0-9a-f-]{36})</.exec(part)?.[1],
       });
     });
 }
@@ -52,7 +51,8 @@ const within = (path: string, ...xml: string[]) =>
 
 const text = (path: string, value: string | undefined) => (value === undefined ? "" : within(path, escaped(value)));
 
-const documentOf = (type: string, message: string) => `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:${type}">${message}</Document>`;
+const documentOf = (type: string, message: string) =>
+  `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:${type}">${message}</Document>`;
 
 const headerOf = (id: string, ...more: string[]) =>
   within("GrpHdr", text("MsgId", id), text("CreDtTm", new Date().toISOString()), ...more);
@@ -96,5 +96,4 @@ export function returnOf({ originalId, payer, returnId, amount, code }: Return, 
   );
   const header = headerOf(returnId, text("NbOfTxs", "1"), text("SttlmInf/SttlmMtd", "CLRG"));
   return documentOf("pacs.004.001.09", within("PmtRtr", header, transaction));
-
 }

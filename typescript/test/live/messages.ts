@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { returnOf } from "../../src/gateway/iso.js";
 import type { Gateway, Offer } from "../../src/index.js";
 
 const account = (id: string) => `<Id><Othr><Id>${id}</Id></Othr></Id>`;
@@ -58,5 +59,39 @@ export async function payByMessage(payer: Gateway, payee: Gateway, verify: (proo
     assert.deepEqual([message.original_id, message.amount], [accepted, "5.00"]);
     break;
   }
+  const place = `<OrgnlClrSysRef>${credit.height}/${credit.index}</OrgnlClrSysRef>`;
+  const tooMuch = returnOf({ originalId: accepted, returnId: "R2", amount: "50", code: "AC04" }, "EUR").replace(
+    /<OrgnlUETR>.*<\/OrgnlUETR>/,
+    place,
+  );
+  const [refused] = (await payee.messages.send(tooMuch)).statuses;
+  assert.ok(refused);
+  assert.match(verify(await payee.messages.proofOfSent(tooMuch, refused)), /^RJCT AM09/);
+
+  const mixed = await payer.messages.send(`<File>${tooMuch}${payment(accepted)}</File>`);
+  assert.deepEqual(
+    mixed.statuses.map(({ status, reason }) => [status, reason]),
+    [
+      ["ACSC", undefined],
+      ["RJCT", "not_handled"],
+    ],
+  );
+
+  const corrected = randomUUID().replace(/^(.{14})4/, (_, start) => `${start}8`);
+  const pending = payer.messages.send(payment(corrected));
+  let offered: Offer | undefined;
+  for await (const message of payee.messages.inbox()) {
+    if (!("id" in message) || message.id !== corrected) continue;
+    if (message.type !== "pacs.008") break;
+    offered = message;
+    await payer.pay([{ id: corrected, from: "B01-5", to: "B07-5", amount: "11.00" }]);
+  }
+  assert.ok(offered);
+  assert.match(verify(`${await payee.messages.proofOfOffer(offered)}`), /^RJCT AM05/);
+  const terms = { originalId: corrected, payer: "B01", returnId: "R3", amount: "11", code: "AC04" };
+  assert.doesNotMatch(returnOf(terms, "EUR"), /UETR/);
+  assert.equal((await payee.messages.giveBack(terms)).statuses[0]?.status, "ACSC");
+  assert.notEqual((await pending).statuses[0]?.status, "ACSC");
+
   await assert.rejects(payee.statement(1n), { code: "day_not_closed" });
 }

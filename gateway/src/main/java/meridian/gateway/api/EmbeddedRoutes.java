@@ -40,8 +40,9 @@ public final class EmbeddedRoutes {
                 iso,
                 SaltFile.open(bank, paymentKey),
                 new Metrics(hosted.dataFolder()));
-        routes = Api.embedded(Token.of(secret), new Caller(tenant, Grant.payments(none)))
-                .routes();
+        Api api = Api.embedded(Token.of(secret), new Caller(tenant, Grant.payments(none)));
+        TransferRoutes.addReceiptTo(api);
+        routes = api.routes();
     }
 
     /// The body of a 200 or a 202.

@@ -24,13 +24,17 @@ final class TransferRoutes {
             api.add("POST", path, List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes.submitting(OrderForm.TRANSFER));
         }
         api.add("GET", "/v1/transfers/{id}", Call.READ_PARAMETERS, TransferRoutes::lookUp);
-        api.add("GET", "/v1/transfers/{id}/receipt", Call.PROOF_PARAMETERS, TransferRoutes::receipt);
+        addReceiptTo(api);
         api.add(
                 "POST",
                 "/v1/transfers/{id}/cancel",
                 List.of(Scope.PAY, Scope.TREASURY),
                 Call.WRITE_PARAMETERS,
                 TransferRoutes::cancel);
+    }
+
+    static void addReceiptTo(Api api) {
+        api.add("GET", "/v1/transfers/{id}/receipt", Call.PROOF_PARAMETERS, TransferRoutes::receipt);
     }
 
     private static CompletionStage<Response> lookUp(Call call) {

@@ -133,6 +133,7 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         lines.add(proven.statement());
         lines.addAll(shownMessage.caveats(
                 status.equals(Verdict.PAID) ? receipt.operation() : null,
+                seal,
                 verdict,
                 shown.path("to").asString("")));
         return new Verified<>(new PaymentProof(status, receipt, word), String.join("\n", lines));

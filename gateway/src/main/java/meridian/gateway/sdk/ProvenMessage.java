@@ -150,7 +150,8 @@ record ProvenMessage(Payment payment, @Nullable Return returned, boolean hasOthe
     ///
     /// @param paid the transfer, if it is this message's and has applied
     /// @param credited its account, as the receipt spells it
-    List<String> caveats(@Nullable Operation paid, @Nullable SignedVerdict verdict, String credited) {
+    List<String> caveats(
+            @Nullable Operation paid, @Nullable Seal seal, @Nullable SignedVerdict verdict, String credited) {
         var lines = new ArrayList<String>();
         Route route = payment.transaction().route();
         var router =
@@ -160,6 +161,11 @@ record ProvenMessage(Payment payment, @Nullable Return returned, boolean hasOthe
             require(
                     named < 0 || named == transfer.to().bank(),
                     "the money went to another bank than the message names, by the directory as it is now");
+            if (seal != null
+                    && !transfer.reference()
+                            .hex()
+                            .startsWith(seal.reference().hex().substring(2 * Short.BYTES), 2 * Short.BYTES))
+                lines.add("only 144 bits of the seal's hash were compared, since the transfer has no more");
             if (returned != null)
                 lines.add("the file does not show that " + credited
                         + " made the payment that is returned; check that it did");

@@ -23,6 +23,8 @@ class DatedDaysTest {
             cluster.run("propose day-close --enact 24:00 UTC" + offset).succeeded();
             cluster.run("pay B01-1 B02-1 7.00").succeeded();
             assertEquals(today.toString(), cluster.get("B01", "/v1/ledger").text("date"));
+            String sofar = cluster.run("day report B01-1 --format camt.052").succeeded();
+            assertTrue(sofar.contains("<Dt>" + today + "</Dt>"), sofar);
             cluster.run("day close 1 --bank B01").failedWith("day_is_scheduled");
 
             cluster.run("propose day-close --enact 03:00 UTC" + offset).succeeded();
@@ -37,6 +39,11 @@ class DatedDaysTest {
                     today.toString(), cluster.get("B02", "/v1/days/1/positions").text("date"));
             String camt = cluster.run("day statement 1 B01 --format camt.053").succeeded();
             assertTrue(camt.contains("<Dt>" + today + "</Dt>"), camt);
+            String open = cluster.run("day report B01-1 --format camt.052").succeeded();
+            assertTrue(open.contains("<Dt>" + next.toLocalDate() + "</Dt>"), open);
+            String across =
+                    cluster.run("day report B01-1 --format camt.052 --height 1").succeeded();
+            assertTrue(across.contains("<Dt>" + today + "</Dt>"), across);
         }
     }
 }

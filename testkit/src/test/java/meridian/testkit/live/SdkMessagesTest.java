@@ -174,8 +174,13 @@ class SdkMessagesTest {
 
     /// The payer uses the id of its offer of 10.00 for a plain transfer, with none or a part of the offer's seal.
     @ParameterizedTest
-    @CsvSource({"11.00, false, RJCT AM05", "10.00, false, B01 has used up", "11.00, true, RJCT AM05"})
-    void thePayeeCanProveThatTheIdOfAnOfferWentToSomethingElse(String amount, boolean hasSeal, String proven)
+    @CsvSource({
+        "11.00, false, RJCT AM05",
+        "10.00, false, B01 has used up",
+        "11.00, true, RJCT AM05",
+        "10.00, true, ACSC"
+    })
+    void thePayeeCanProveWhateverThePayerDoesWithTheIdOfAnOffer(String amount, boolean hasSeal, String proven)
             throws Exception {
         UUID id = UUID.randomUUID();
         var _ = payer.sendOnce(payment(id, "B02-1", "10.00"), Duration.ofMillis(100));
