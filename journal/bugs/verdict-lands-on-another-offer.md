@@ -1,0 +1,15 @@
+# A late verdict accepted another bank's offer
+
+**Found by** a model-run test of messages between banks.
+
+**How it showed.** B02's `ACCP` for B01's 10.00 came late, with the standard's identifiers and no `ref`. B03 had offered 5,000.00 under that UETR, and was paid with B02's signature.
+
+**Cause.** A UETR that matched skipped every other identifier, and an open offer was preferred to an ended one.
+
+**Fix.** A verdict fits an offer only if all that it gives agrees, also beside a `ref`: identifiers, type, amount, date, agents and the debtor's account. So a pacs.002 about a recall or a cover accepts nothing. An ended offer counts as much as an open one, even if only its stored outcome is left, and two that fit are `ambiguous_payment`.
+
+**Not chosen.** Requiring the `ref`, which would break every system that answers by the standard. Without it one doubt stays: a gateway that never had the first offer cannot know that a verdict means it, if the second copies all that the verdict quotes. The two verdicts are then the same bytes.
+
+**Cost.** A verdict by a reused `TxId` or UETR alone is refused while the gateway remembers the earlier offer. `AskThenPayTest` used to demand that such a verdict accept the later offer, which was this bug. It now demands the refusal, and then the same payment by `ref`.
+
+**Test.** `ConsentApiTest.aLateVerdictAcceptsNoOtherOfferUnderItsUetr`, and the same after a restart.
