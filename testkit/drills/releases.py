@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PREVIOUS_COMMIT = "34e722cc"
+PREVIOUS_COMMIT = "90255829"
 
 
 @dataclass(frozen=True)
