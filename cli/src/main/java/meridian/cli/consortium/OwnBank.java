@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
@@ -108,11 +110,18 @@ public record OwnBank(Cluster cluster, String name, SigningDomain domain, Path f
                 .orElseGet(() -> approve(subject));
     }
 
-    /// Under its present key, and each replaced one that it keeps.
+    /// Under its present key, and each replaced one that can still sign. That may have been in a device which is gone.
     public List<Approval> approveWithEveryKey(Signable subject) {
-        return governanceKeys().stream()
-                .map(key -> Approval.of(subject, name, key, domain))
-                .toList();
+        var approvals = new ArrayList<Approval>();
+        for (Signer key : governanceKeys()) {
+            try {
+                approvals.add(Approval.of(subject, name, key, domain));
+            } catch (KeyUnavailableException gone) {
+                if (approvals.isEmpty()) throw gone;
+                Terminal.note("Not signed with the replaced key " + key.key() + ": " + gone.getMessage());
+            }
+        }
+        return approvals;
     }
 
     public boolean hasPresentKeyIn(Roster roster) {

@@ -12,6 +12,7 @@ import picocli.CommandLine.Option;
 
 /// Whether a bank agrees to a plan that voids certificates, as a picocli `@Mixin`.
 final class Losses {
+    private static final int MOST_NAMED = 64;
     private static final String ADVICE = ": find a member that has it, or go on with --void-lost-blocks";
 
     @Option(
@@ -22,10 +23,15 @@ final class Losses {
 
     /// Tells of all that the plan drops, and refuses a loss, or one that another report could prevent, that was not
     /// accepted.
-    void review(Plan plan, LaterKeys later) {
-        review(plan);
-        if (later.admitted().isEmpty()) return;
-        String doubt = "the plan cannot ask " + String.join(", ", later.admitted())
+    ///
+    /// @param admitted the banks that are known to have joined after the plan's roster
+    void review(Plan plan, List<String> admitted) {
+        List<String> reporters =
+                plan.reports().stream().map(signed -> signed.report().bank()).toList();
+        review(plan.dropped(), reporters);
+        review(Doubt.of(plan, reporters, admitted));
+        if (admitted.isEmpty()) return;
+        String doubt = "the plan cannot ask " + listed(admitted)
                 + ", whose admission came after its roster, for certificates that no report shows";
         if (!accepted)
             throw new CommandFailure(
@@ -33,22 +39,16 @@ final class Losses {
         Terminal.note("Going on although " + doubt);
     }
 
-    void review(Plan plan) {
-        List<String> reporters =
-                plan.reports().stream().map(signed -> signed.report().bank()).toList();
-        review(plan.dropped(), reporters);
-        int silent = Doubt.silentParticipants(plan);
-        if (silent > 0) {
-            Terminal.note(
-                    silent
-                            + " of the participants have not reported, and are not awaited. Their newest certificates rest on the members' disks, and on the heights that the others saw");
-        }
-        List<String> unheard = Doubt.unheard(plan);
-        if (unheard.isEmpty()) return;
-        String doubt = String.join(", ", unheard) + " may hold a certificate that no report shows";
-        List<String> atLarge = Doubt.atLarge(plan, reporters);
-        if (!atLarge.isEmpty()) {
-            doubt += ", and if " + String.join(", ", atLarge) + " ever come back the old committee may certify more";
+    private static String listed(List<String> banks) {
+        if (banks.size() <= MOST_NAMED) return String.join(", ", banks);
+        return String.join(", ", banks.subList(0, MOST_NAMED)) + " and " + (banks.size() - MOST_NAMED) + " more";
+    }
+
+    private void review(Doubt found) {
+        if (found.unheard().isEmpty()) return;
+        String doubt = listed(found.unheard()) + " may hold a certificate that no report shows";
+        if (!found.atLarge().isEmpty()) {
+            doubt += ", and if " + listed(found.atLarge()) + " ever come back the old committee may certify more";
         }
         if (!accepted) {
             throw new CommandFailure(doubt + ": have each of those banks report with a --highest-seen that the"

@@ -61,7 +61,7 @@ import picocli.CommandLine.Parameters;
 public final class RestartCommand extends CommandGroup {
     @Command(
             description =
-                    "Step 1, every governor and any participant that wishes: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
+                    "Step 1, every bank: stop the gateway, destroy the old voting keys, and report what the nodes hold. It cannot be undone.")
     void report(
             @Mixin Party party,
             @Option(names = "--out", defaultValue = ".", paramLabel = "DIR", description = "Default: here.") Path out,
@@ -157,7 +157,7 @@ public final class RestartCommand extends CommandGroup {
                 Plan plan = rehearsal.plan(
                         given.stream().map(each -> each.under(roster, domain)).toList(),
                         Objects.requireNonNullElse(members, List.of()));
-                losses.review(plan, party.keysSince(plan));
+                losses.review(plan, party.keysSince(plan).admitted());
                 var countersignatures = given.stream().flatMap(each -> each.countersignatures(roster, domain));
                 file = new PlanFile(plan, List.of(), Votes.none(number, countersignatures.toList()));
             }

@@ -18,7 +18,6 @@ import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Approval;
-import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Ballot;
@@ -225,18 +224,14 @@ final class Rounds {
             return Optional.of("The new committee has no quorum without " + String.join(", ", seatsNotTaken(accepted))
                     + ". Next: their banks sign, or one bank plans again with other members");
         }
-        List<String> signers = accepted.stream().map(Approval::bank).toList();
-        List<String> absent = roster.governors().stream()
-                .map(Bank::name)
-                .filter(bank -> !signers.contains(bank))
-                .toList();
-        if (!absent.isEmpty() && !waivers.absentBanks()) {
-            return Optional.of("Next: " + String.join(", ", absent) + " must sign too. To go on without them, all"
-                    + " add --void-lost-blocks, and any certificate of theirs above the plan is void");
+        Doubt doubt = Doubt.of(plan, accepted.stream().map(Approval::bank).toList(), later.admitted());
+        if (!doubt.unsigned().isEmpty() && !waivers.absentBanks()) {
+            return Optional.of(
+                    "Next: " + String.join(", ", doubt.unsigned()) + " must sign too. To go on without them, all"
+                            + " add --void-lost-blocks, and any certificate of theirs above the plan is void");
         }
-        List<String> atLarge = Doubt.atLarge(plan, signers);
-        if (atLarge.isEmpty() || waivers.oldCommittee()) return Optional.empty();
-        return Optional.of("The old committee could go on with " + String.join(", ", atLarge)
+        if (doubt.atLarge().isEmpty() || waivers.oldCommittee()) return Optional.empty();
+        return Optional.of("The old committee could go on with " + String.join(", ", doubt.atLarge())
                 + ", and all that it certified would be void. Next: their banks sign, or all add --members-gone");
     }
 

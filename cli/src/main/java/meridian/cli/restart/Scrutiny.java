@@ -27,7 +27,7 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             if (!rounds.wasAccepted()) throw new CommandFailure("the plan leaves out the report of " + bank.name());
             losses.requireProved(own.report(), plan);
         }
-        losses.review(plan, party.keysSince(plan));
+        losses.review(plan, party.keysSince(plan).admitted());
         for (OwnBank bank : banks) losses.requireReached(bank, plan);
         // Even if the checks below fail, since a node may have to fetch the ledger first, or to serve it.
         try (var stopped = new StoppedNodes(party.dir.open())) {

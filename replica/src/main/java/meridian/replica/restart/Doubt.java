@@ -1,66 +1,92 @@
 package meridian.replica.restart;
 
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.protocol.message.Finding;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 
-/// How a plan may void a certificate that none of its reports shows. Nothing here rests on what a disk holds or
-/// lacks, since a disk may be new or an old copy. The reports must have been verified.
-public final class Doubt {
-    private Doubt() {}
+/// How a plan may void a certificate that none of its reports shows, or leave a second committee at work. Nothing here
+/// rests on what a disk holds or lacks, since a disk may be new or an old copy.
+///
+/// @param unheard the banks, participants too, that have not given their word that the plan covers their books
+/// @param unsigned the governors that have not accepted the plan. A report may be one that its bank has since cancelled
+/// @param atLarge the nodes that may still vote, if they and the liars may be a quorum of any committee. A governor
+///     with no known node stands for one that it may have gained
+public record Doubt(List<String> unheard, List<String> unsigned, List<String> atLarge) {
+    /// That of four seats. Blocks which no report holds may have shrunk any committee to those.
+    private static final int FEWEST_FAULTS = 1;
 
-    /// The banks that have not given their word that the plan covers their books. Only certified heights count,
-    /// since the blocks above those may be rivals of a lost one. A participant is not awaited, but one that reports
-    /// counts as a governor does.
-    public static List<String> unheard(Plan plan) {
+    /// The reports must have been verified.
+    ///
+    /// @param signers the banks that have accepted the plan, and whose nodes abstain
+    /// @param admittedSince the banks that are known to have joined in blocks that the plan lacks
+    public static Doubt of(Plan plan, Collection<String> signers, Collection<String> admittedSince) {
+        List<String> unsigned = plan.banks().roster().governors().stream()
+                .map(Bank::name)
+                .filter(bank -> !signers.contains(bank))
+                .toList();
+        return new Doubt(unheard(plan), unsigned, atLarge(plan, signers, admittedSince));
+    }
+
+    /// Only certified heights count, since the blocks above those may be rivals of a lost one.
+    private static List<String> unheard(Plan plan) {
         long proved = plan.banks().certificate().statement().height();
         Set<String> covered = reportsOf(plan)
                 .filter(report -> report.highestSeen().orElse(Long.MAX_VALUE)
                         <= Math.max(proved, report.certifiedSince(plan.order().epoch())))
                 .map(Report::bank)
                 .collect(Collectors.toSet());
-        return awaited(plan).stream().filter(bank -> !covered.contains(bank)).toList();
+        return banksOf(plan, bank -> !covered.contains(bank.name()));
     }
 
-    /// The governors, and the participants that have reported.
-    private static List<String> awaited(Plan plan) {
-        Set<String> reporters = reportsOf(plan).map(Report::bank).collect(Collectors.toSet());
-        return plan.banks().roster().banks().stream()
-                .filter(bank -> bank.governs() || reporters.contains(bank.name()))
-                .map(Bank::name)
-                .toList();
-    }
-
-    /// How many participants have not reported. The newest certificate of such a one is kept if a bank that did report
-    /// saw one as high, or if one honest signer's disk is among those reported and is no old copy.
-    public static int silentParticipants(Plan plan) {
-        return plan.banks().roster().banks().size() - awaited(plan).size();
-    }
-
-    /// The nodes that may still vote, if they and f liars are a quorum. Standbys count, since blocks that no
-    /// report has may have seated them. A report does not disarm a node, since its disk may come back. Its bank's
-    /// signature does, if the report shows that the bank has the node at hand.
-    ///
-    /// @param signers the banks whose nodes abstain
-    public static List<String> atLarge(Plan plan, Collection<String> signers) {
-        Roster roster = plan.banks().roster();
+    /// Neither seats nor standing count, since lost blocks may have changed both. A report does not disarm a node,
+    /// since
+    /// its disk may come back. Its bank's signature does, if the report shows that the bank has the node at hand.
+    private static List<String> atLarge(Plan plan, Collection<String> signers, Collection<String> admittedSince) {
         Set<String> disarmed = reportsOf(plan)
                 .filter(report -> signers.contains(report.bank()))
                 .flatMap(report -> report.offers().stream().map(offer -> report.bank() + "/" + offer.node()))
                 .collect(Collectors.toSet());
-        List<Node> free = roster.nodes().stream()
-                .filter(node -> roster.isSeated(node.name()) || roster.mayHoldSeat(node.withResting(false)))
-                .filter(node -> !disarmed.contains(roster.bank(node.bank()).name() + "/" + node.name()))
-                .toList();
-        long seats = free.stream().map(Node::bank).distinct().count();
-        return seats > roster.committee().faults()
-                ? free.stream().map(Node::name).toList()
+        var freeByBank = new LinkedHashMap<String, Set<String>>();
+        for (Roster roster : rostersOf(plan)) {
+            for (Node node : roster.nodes()) {
+                String bank = roster.bank(node.bank()).name();
+                if (!node.isWatcher() && !disarmed.contains(bank + "/" + node.name()))
+                    freeByBank.computeIfAbsent(bank, _ -> new LinkedHashSet<>()).add(node.name());
+            }
+        }
+        for (String bank : banksOf(plan, each -> each.governs() && !signers.contains(each.name())))
+            freeByBank.putIfAbsent(bank, Set.of(bank));
+        for (String bank : admittedSince) freeByBank.putIfAbsent(bank, Set.of(bank));
+        int faults = Math.min(FEWEST_FAULTS, plan.banks().roster().committee().faults());
+        return freeByBank.size() > faults
+                ? freeByBank.values().stream().flatMap(Set::stream).toList()
                 : List.of();
+    }
+
+    private static List<String> banksOf(Plan plan, Predicate<Bank> wanted) {
+        return rostersOf(plan).stream()
+                .flatMap(roster -> roster.banks().stream())
+                .filter(wanted)
+                .map(Bank::name)
+                .distinct()
+                .toList();
+    }
+
+    /// Where the plan begins and ends.
+    private static List<Roster> rostersOf(Plan plan) {
+        return Stream.concat(
+                        Stream.of(plan.banks().roster()),
+                        Stream.ofNullable(plan.ending()).map(Finding.Members::roster))
+                .toList();
     }
 
     private static Stream<Report> reportsOf(Plan plan) {

@@ -109,14 +109,14 @@ public final class Reports {
     /// of that epoch are void.
     Branches.Choice after(Commit base, Committee committee, long clockMillis) {
         long nowMillis = Math.max(clockMillis, base.timeMillis());
-        List<Block> tail = tailAfter(base, nowMillis);
+        List<Block> tail = tailAfter(base, committee, nowMillis);
         Branches.Choice proved = new Branches(reports, base, committee, domain).choose();
         long timeMillis = base.timeMillis();
         for (int i = 0; i < proved.kept().size(); i++) {
             Block block = proved.kept().get(i);
             if (i >= tail.size()) {
                 require(
-                        isSound(block, timeMillis, nowMillis),
+                        isSound(block, committee, timeMillis, nowMillis),
                         "block " + block.height() + " from " + sourceOf(block) + UNSOUND);
             } else if (!tail.get(i).equals(block)) {
                 require(
@@ -141,7 +141,7 @@ public final class Reports {
     /// The longest tail, which must contain every other. It needs no proof that it was finalized, of which release
     /// 1.0.0 stored none. An invented one that extends all that is proved is only a block of batches that their
     /// banks did sign, which is no more than a leader may propose.
-    private List<Block> tailAfter(Commit base, long nowMillis) {
+    private List<Block> tailAfter(Commit base, Committee committee, long nowMillis) {
         long epoch = base.endsEpoch() ? base.epoch() + 1 : base.epoch();
         var chain = new TreeMap<Long, Block>();
         var source = new HashMap<Long, String>();
@@ -170,7 +170,7 @@ public final class Reports {
                     "no report holds block " + (height + 1) + ", which comes before " + from
                             + ": let this node catch up, or leave out that report");
             require(block.header().parent().equals(parent), from + " is on another branch than this node");
-            require(isSound(block, timeMillis, nowMillis), from + UNSOUND);
+            require(isSound(block, committee, timeMillis, nowMillis), from + UNSOUND);
             parent = block.hash();
             height = block.height();
             timeMillis = block.header().timeMillis();
@@ -193,7 +193,7 @@ public final class Reports {
                 .flatMap(offer -> Stream.ofNullable(latest.node(offer.node())))
                 .sorted(Comparator.comparing(Node::resting))
                 .filter(node -> latest.mayHoldSeat(node.withResting(false)) && banks.add(node.bank()))
-                .limit(roster.committee().size())
+                .limit(latest.committee().size())
                 .map(Node::name)
                 .toList();
     }
@@ -214,11 +214,12 @@ public final class Reports {
                 .orElseThrow(() -> new MalformedException("no report offers " + node));
     }
 
-    private boolean isSound(Block block, long parentMillis, long nowMillis) {
+    /// The seats in a block of a later epoch are judged once that has begun, which is before the block is executed.
+    private boolean isSound(Block block, Committee committee, long parentMillis, long nowMillis) {
         BlockHeader header = block.header();
         boolean namesSeats = header.version() == 1
-                || Math.max(header.descent().proposer(), header.descent().successor())
-                        < roster.committee().size();
+                || header.epoch() > committee.epoch()
+                || Math.max(header.descent().proposer(), header.descent().successor()) < committee.size();
         return namesSeats
                 && header.view() != Act.Restart.VIEW
                 && header.timeMillis() >= parentMillis

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.OptionalLong;
 import meridian.cli.CommandFailure;
 import meridian.replica.restart.Plan;
@@ -55,7 +56,7 @@ class UnseenCertificatesTest {
     void itGoesOnOnceEveryBanksBooksAreCovered() {
         consortium.members().subList(2, 4).forEach(SimNode::wipe);
         consortium.bank(0).gateway().wipe();
-        new Losses().review(planWithWordOfFirstBank(OptionalLong.of(consortium.height() - 1)));
+        new Losses().review(planWithWordOfFirstBank(OptionalLong.of(consortium.height() - 1)), List.of());
     }
 
     private Plan planWithWordOfFirstBank(OptionalLong word) {
@@ -69,10 +70,10 @@ class UnseenCertificatesTest {
 
     private void assertAsks(Plan plan) {
         var losses = new Losses();
-        var refusal = assertThrows(CommandFailure.class, () -> losses.review(plan));
+        var refusal = assertThrows(CommandFailure.class, () -> losses.review(plan, List.of()));
         assertTrue(String.valueOf(refusal.getMessage())
                 .startsWith(consortium.roster().bank(0).name() + " may hold a certificate"));
         losses.accepted = true;
-        losses.review(plan);
+        losses.review(plan, List.of());
     }
 }

@@ -19,8 +19,11 @@ class LimitsOfRestartsTest extends SevenBanks {
     @Test
     void aPlanNamesTheMembersThatCouldGoOnAndItsRestartVoidsWhatTheyCertify() {
         Plan plan = planWhileTwoMembersAreAway(true);
-        List<String> atLarge = Doubt.atLarge(
-                plan, signers().stream().map(node -> bankOf(node).name()).toList());
+        List<String> atLarge = Doubt.of(
+                        plan,
+                        signers().stream().map(node -> bankOf(node).name()).toList(),
+                        List.of())
+                .atLarge();
         assertTrue(atLarge.containsAll(absent.stream().map(SimNode::name).toList()));
         signers().forEach(node -> abstain(node, plan));
         consortium.nodes().forEach(Host::start);

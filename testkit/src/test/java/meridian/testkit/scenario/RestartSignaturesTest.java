@@ -126,9 +126,12 @@ class RestartSignaturesTest extends SevenBanks {
         List<String> away = absent.stream().map(SimNode::name).toList();
         var signers = new ArrayList<>(
                 present.stream().map(node -> bankOf(node).name()).toList());
-        assertEquals(away, Doubt.atLarge(plan, signers));
+        assertEquals(away, Doubt.of(plan, signers, List.of()).atLarge());
         signers.add(bankOf(absent.getFirst()).name());
-        assertEquals(List.of(), Doubt.atLarge(plan, signers));
+        assertEquals(List.of(), Doubt.of(plan, signers, List.of()).atLarge());
+        assertEquals(
+                List.of(away.getLast(), "Oak"),
+                Doubt.of(plan, signers, List.of("Oak")).atLarge());
     }
 
     @Test

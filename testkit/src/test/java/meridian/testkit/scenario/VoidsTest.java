@@ -18,7 +18,6 @@ import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
-import meridian.replica.restart.Doubt;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -59,12 +58,12 @@ class VoidsTest {
         assertThrows(AssertionError.class, ceremony::hold);
 
         assertTrue(ceremony.plan().last().height() < seen);
-        assertEquals(List.of(payer), Doubt.unheard(ceremony.plan()));
+        assertEquals(List.of(payer), ceremony.doubt().unheard());
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aPlanThatLosesAParticipantsCertificateWithAllItsDisksNamesItOnlyIfItReports(boolean reports) {
+    void aPlanThatLosesAParticipantsCertificateWithAllItsDisksNamesItWhetherOrNotItReports(boolean reports) {
         Consortium scheme = Simulation.withSeed(1).cores(4).banks(5).start();
         SimBank participant = scheme.bank(4);
         String name = scheme.roster().bank(4).name();
@@ -95,8 +94,7 @@ class VoidsTest {
         assertThrows(AssertionError.class, (reports ? ceremony.joinedBy(participant) : ceremony)::hold);
 
         assertTrue(ceremony.plan().last().height() < seen);
-        assertEquals(reports ? List.of(name) : List.of(), Doubt.unheard(ceremony.plan()));
-        assertEquals(reports ? 0 : 1, Doubt.silentParticipants(ceremony.plan()));
+        assertEquals(List.of(name), ceremony.doubt().unheard());
     }
 
     /// The checker cannot take a block back, so the restart is that of a second run from the same genesis.

@@ -23,6 +23,7 @@ import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.Report;
@@ -109,6 +110,7 @@ public final class Ceremony {
         CERTIFIED_IS_TRUE.require(
                 played.stream().noneMatch(block -> block.height() <= consortium.height() && replacesOne(block)),
                 () -> "the ceremony replaces a block that was certified");
+        requireSilentBanksNamed(reports);
         if (lostHistory || !keepsAll || played.stream().anyMatch(this::replacesOne)) return false;
 
         abstain(plan);
@@ -121,6 +123,25 @@ public final class Ceremony {
         nodes().forEach(Host::start);
         consortium.banks().forEach(bank -> bank.gateway().start());
         return true;
+    }
+
+    /// What the commands would ask the banks to waive, once all that reported have accepted the [#plan].
+    public Doubt doubt() {
+        return Doubt.of(
+                plan(),
+                plan().reports().stream().map(signed -> signed.report().bank()).toList(),
+                List.of());
+    }
+
+    private void requireSilentBanksNamed(List<Report.Signed> reports) {
+        List<String> unheard = doubt().unheard();
+        for (Bank bank : plan().banks().roster().banks()) {
+            CERTIFIED_IS_TRUE.require(
+                    unheard.contains(bank.name())
+                            || reports.stream()
+                                    .anyMatch(each -> each.report().bank().equals(bank.name())),
+                    () -> "the ceremony goes on unasked, though " + bank.name() + " is silent");
+        }
     }
 
     private boolean takesPart(int bank) {

@@ -88,6 +88,7 @@ final class SeatsRun {
                     gateway -> gateway.receipt(payment.operation().id()));
             Promise.PROGRESS.require(found.receipt() != null, () -> payment + " has no receipt");
         }
+        if (dice.chance(0.3)) WorstDay.strike(stage, dice);
         return new Counts(Map.of(
                 Measure.RESIZES, resizes(),
                 Measure.RESIZES_UNDER_FAULTS, underFaults,
