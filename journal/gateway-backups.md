@@ -43,7 +43,7 @@ One case was missed at first, and found by reading the restart ceremony. A bank 
 
 ## Two gateways and no lock
 
-Object stores have no lock that all of them share. A folder for each gateway needs a name that a copied disk does not duplicate, and makes a restored gateway store everything again. So pieces are shared, and the manifest is published *first*, also by a gateway that restores. Whoever tidies up lists the pieces, then reads the manifests, and removes only pieces that none names. One race remains: a gateway may come to need a piece that nothing names, just as another removes it. Each backup lists the pieces anew, so the next one mends that.
+Object stores have no lock that all of them share. A folder for each gateway needs a name that a copied disk does not duplicate, and makes a restored gateway store everything again. So pieces are shared, and the manifest is published *first*, also by a gateway that restores. Whoever tidies up lists the pieces, then reads the manifests, and removes only pieces that none names. That left [one race](bugs/piece-removed-under-a-backup.md), which a list of what is being removed has closed.
 
 A manifest goes only when a whole backup reaches as far along the chain. Without that rule, a gateway that rebuilds a damaged index would replace a year's backup with its first minute.
 

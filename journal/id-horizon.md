@@ -33,3 +33,13 @@ Deleting alone frees nothing, since the index merges only runs of like size and 
 A bank that pays by pacs.008 has random UETRs, and gains nothing. Keeping only their 8-byte hashes, and refusing a match, would keep the rule at a sixth of the disk. But it still grows, needs the same filter, and after a trillion ids refuses one new payment in 18 million.
 
 It has been tried with half a million ids. The cost of a merge of terabytes beside a busy gateway is not known.
+
+## What has no cure
+
+**A paid id becomes `expired`.** To repeat its outcome the gateway must find it, and the only other record is the chain, which is ordered by height. An id's stamp does not bound the height at which it was paid, so finding it takes an index of all ids, which is what the bank asked to be rid of.
+
+**One in 80,000 ids of 128 random bits is refused.** Such an id is, bit for bit, a UUID of version 7 with an old stamp. A gateway that has forgotten is in the same state whether or not that id was paid, so it cannot sign it. No UUID of another version is affected.
+
+**A gateway whose index lacks blocks that every archive has lost never pays again.** Paying at least the ids that are stamped after those blocks looks safe, and is not: every release has signed ids with stamps in the future, as a caller with a wrong clock makes them, so the lost blocks may hold any id. A rule against future stamps would help only for blocks that are lost after it, and would refuse one random id in 64.
+
+**The filter grows with random ids.** Telling a new id from n old ones without reading the disk takes at least a bit for each. The filter's memory is capped, so what grows beyond that is the time, and no answer changes.

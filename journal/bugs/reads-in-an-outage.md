@@ -35,3 +35,7 @@ against the certificate that it holds. The file is `meridian-balance/2`, which b
 **Left.** A spare gets no certificate from a writer that dies in that second, and members which restart in the outage no longer have the state.
 Also the feed, receipts and the ledger's facts at that height, which are 503 until the quorum is back. A member serves the feed from its block log, which takes only certified blocks. This could be built, and was not attempted.
 A large block may have no root of the accounts, and then no state at that height can be proved, whatever its certificate. For the feed, `OwnFloorTest` has a known failure.
+
+## A node that starts in the outage
+
+It cannot tell an old copy of its disk from its own until it hears f+1 members, and a node must catch up before it answers. So it declines, and the read gets 503. Serving it would be one condition less in `Reads`, and would give that rule up.

@@ -20,4 +20,6 @@ Ids with a time in them would bound the search, but callers hold ids that have n
 | f+1 other banks' nodes, on their word | The same index, at 2f+1 banks |
 | The bank's own node | That is `backup_store` on the node's disk or store, which exists |
 
-**Test.** `KnownLimitsTest.aWipedGatewayWithNoBackupPaysWithinTenSeconds`, marked `@KnownBug`.
+**Slow nodes: an attempt that failed.** A gateway drops a page that takes longer than its patience, which doubles from 5 s. Keeping the question open while the nodes showed heads brought the first page after 43 s in `LimitsOfOneBankTest`, but no second one in two minutes more. Each silence had sent the question to another node, so all four were still reading the first page, most of them twice. A cure needs a node that knows when a search is no longer wanted, or says that it is at work. The change was dropped.
+
+**Test.** `LimitsOfOneBankTest`, whose case with the slowest nodes is marked `@KnownBug`.

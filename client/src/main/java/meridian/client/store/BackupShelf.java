@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -29,13 +30,15 @@ import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
 import meridian.transport.process.FolderStore;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's backups in an object store, which all its gateways share without a lock.
 ///
 /// A piece is named by its hash, and stays while any manifest names it. A gateway publishes a manifest *before* it
-/// stores or fetches the pieces, so nobody removes what another is about to need. Any thread may call it.
+/// stores or fetches the pieces, and whoever removes pieces publishes their list before it reads the manifests for
+/// the last time. So one of the two sees the other. Any thread may call it.
 final class BackupShelf {
     /// A gateway renews the manifest that it works on well within this time, so an older one has no user.
     static final Duration UNUSED_AFTER = Duration.ofHours(1);
@@ -50,6 +53,8 @@ final class BackupShelf {
 
     private static final int READ_BYTES = 4 << 20;
     private static final Pattern MANIFEST = Pattern.compile("\\d{1,18}-[0-9a-f-]{36}");
+    private static final String REMOVING = ".removing";
+    private static final Pattern REMOVAL = Pattern.compile(MANIFEST.pattern() + Pattern.quote(REMOVING));
     private static final Pattern PIECE = Pattern.compile("[0-9a-f]{64}");
 
     /// @param signed null if it is unreadable, or went away after the listing
@@ -69,7 +74,7 @@ final class BackupShelf {
         T read() throws ObjectStoreException;
     }
 
-    /// The place of the manifest that this gateway works on.
+    /// The place of the manifest that this gateway works on. Its pieces never change.
     final class Claim {
         private final String name = clock.millis() + "-" + UUID.randomUUID();
         private @Nullable Manifest published;
@@ -102,6 +107,7 @@ final class BackupShelf {
     private final InstantSource clock;
     private final String manifests;
     private final String pieces;
+    private final String ownRemovals = "-" + UUID.randomUUID() + REMOVING;
 
     BackupShelf(ObjectStore store, BackupOwner owner, Supplier<Signer> key, InstantSource clock) {
         this.store = store;
@@ -168,11 +174,29 @@ final class BackupShelf {
         });
     }
 
-    /// Those of a manifest's pieces that the store says it has.
+    /// Those of a published manifest's pieces that the store says it has, and that nobody will remove.
     Set<Hash> listedOf(Manifest manifest) throws ObjectStoreException {
         Set<Hash> listed = manifest.hashes();
-        inTurn(() -> listed.retainAll(pieces()));
+        inTurn(() -> {
+            for (String removal : namesIn(manifests, REMOVAL)) requireNoneIn(removal, listed);
+            return listed.retainAll(pieces());
+        });
         return listed;
+    }
+
+    /// A list that a failure has left behind binds nobody once it is twice as old as a removal may last.
+    private void requireNoneIn(String removal, Set<Hash> needed) throws ObjectStoreException {
+        boolean isOver = removal.endsWith(ownRemovals)
+                || clock.millis() - new Listed(removal, null).createdMillis() > 2 * RENEW_AFTER.toMillis();
+        if (isOver) {
+            withdraw(removal);
+            return;
+        }
+        byte[] doomed = store.get(manifests + "/" + removal, 0, MAX_MANIFEST_BYTES);
+        for (var in = new Reader(doomed == null ? new byte[0] : doomed); in.remaining() >= Hash.BYTES; ) {
+            if (needed.contains(Hash.read(in)))
+                throw new ObjectStoreException("another gateway is just removing a piece that this backup needs");
+        }
     }
 
     void withdraw(String manifest) throws ObjectStoreException {
@@ -211,17 +235,36 @@ final class BackupShelf {
             List<String> names = manifests();
             if (!names.contains(own))
                 throw new ObjectStoreException("the store does not list a manifest that it has just stored");
-            boolean knowsAllUses = true;
-            for (String name : names) {
-                Manifest.Signed signed = read(name);
-                if (!name.equals(own) && obsolete.test(new Listed(name, signed))) withdraw(name);
-                else if (signed == null || (name.equals(own) && !isTrusted(signed))) knowsAllUses = false;
-                else signed.manifest().files().forEach(file -> file.hashes().forEach(unused::remove));
+            if (!spareNamed(unused, names, own, obsolete) || unused.isEmpty()) return false;
+
+            long startMillis = clock.millis();
+            String removal = startMillis + ownRemovals;
+            var doomed = new Writer();
+            unused.forEach(doomed::put);
+            byte[] bytes = doomed.toBytes();
+            store.put(manifests + "/" + removal, bytes.length, () -> new ByteArrayInputStream(bytes));
+            var later = new ArrayList<>(manifests());
+            later.removeAll(Set.copyOf(names));
+            if (!spareNamed(unused, later, own, _ -> false)) unused.clear();
+            for (Hash hash : unused) {
+                if (clock.millis() - startMillis < RENEW_AFTER.toMillis()) store.delete(pieces + "/" + hash);
             }
-            if (!knowsAllUses) return false;
-            for (Hash hash : unused) store.delete(pieces + "/" + hash);
+            withdraw(removal);
             return true;
         });
+    }
+
+    /// Takes what these manifests name out of `unused`, and says whether all could be read.
+    private boolean spareNamed(Set<Hash> unused, List<String> names, String own, Predicate<Listed> obsolete)
+            throws ObjectStoreException {
+        boolean knowsAllUses = true;
+        for (String name : names) {
+            Manifest.Signed signed = read(name);
+            if (!name.equals(own) && obsolete.test(new Listed(name, signed))) withdraw(name);
+            else if (signed == null || (name.equals(own) && !isTrusted(signed))) knowsAllUses = false;
+            else signed.manifest().files().forEach(file -> file.hashes().forEach(unused::remove));
+        }
+        return knowsAllUses;
     }
 
     private <T> T inTurn(Reading<T> reading) throws ObjectStoreException {

@@ -8,11 +8,13 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -51,7 +53,8 @@ final class BackupWriter {
     /// The names of this writer's whole backups.
     private final Set<String> own = new HashSet<>();
 
-    private @Nullable Claim unfinished;
+    private String lastName = "";
+    private final Queue<String> unfinished = new ArrayDeque<>();
     private int nextToRecheck = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     private volatile @Nullable Manifest last;
     private volatile long pendingBytes;
@@ -91,8 +94,9 @@ final class BackupWriter {
             var manifest = new Manifest(summary, shelf.owner().restartEpoch(), takenMillis, describe(copy));
             String name = upload(manifest, copy);
             last = manifest;
+            lastName = name;
             LastBackup.in(data).write(manifest);
-            shelf.sweep(name, listed -> isObsolete(listed, summary));
+            tidy(name);
             return true;
         } catch (DamagedIndexException e) {
             store.condemn(e);
@@ -102,16 +106,29 @@ final class BackupWriter {
         }
     }
 
+    /// @param published the name of the manifest that it has just stored
+    private void tidy(String published) throws ObjectStoreException {
+        Manifest whole = lastName.isEmpty() ? null : last;
+        var staying = new HashSet<>(Set.of(published));
+        shelf.sweep(published, listed -> {
+            boolean goes = whole != null && !listed.name().equals(lastName) && isObsolete(listed, whole.summary());
+            if (!goes) staying.add(listed.name());
+            return goes;
+        });
+        own.retainAll(staying);
+    }
+
     /// A backup goes only once a whole one reaches as far, so an index that is being rebuilt costs the bank none.
     private boolean isObsolete(Listed listed, IndexSummary newest) {
         Manifest.Signed signed = listed.signed();
         if (signed == null) {
-            return own.remove(listed.name()) || shelf.nowMillis() - listed.createdMillis() > UNREADABLE_KEPT.toMillis();
+            return own.contains(listed.name())
+                    || shelf.nowMillis() - listed.createdMillis() > UNREADABLE_KEPT.toMillis();
         }
         boolean isUnused = shelf.nowMillis() - signed.manifest().timeMillis() > BackupShelf.UNUSED_AFTER.toMillis();
         boolean isSurpassed = newest.covers(signed.manifest().summary())
                 || signed.manifest().restartEpoch() < shelf.owner().restartEpoch();
-        return isSurpassed && (own.remove(listed.name()) || isUnused);
+        return isSurpassed && (own.contains(listed.name()) || isUnused);
     }
 
     private List<Manifest.File> describe(Path copy) throws IOException, InterruptedException {
@@ -182,18 +199,24 @@ final class BackupWriter {
             pace(piece.size());
         }
         own.add(claim.name());
-        unfinished = null;
+        unfinished.clear();
         return claim.name();
     }
 
     /// Takes the place of one that failed, so that failures do not pile up in the store.
     private Claim claim(Manifest manifest) throws ObjectStoreException {
-        Claim failed = unfinished;
-        Claim claim = failed == null ? shelf.newClaim() : failed;
-        unfinished = claim;
+        boolean isRetry = !unfinished.isEmpty();
+        withdrawAllButLastUnfinished();
+        Claim claim = shelf.newClaim();
+        unfinished.add(claim.name());
         claim.publish(manifest);
-        if (failed != null) shelf.sweep(claim.name(), _ -> false);
+        withdrawAllButLastUnfinished();
+        if (isRetry) tidy(claim.name());
         return claim;
+    }
+
+    private void withdrawAllButLastUnfinished() throws ObjectStoreException {
+        for (; unfinished.size() > 1; unfinished.remove()) shelf.withdraw(unfinished.element());
     }
 
     private void put(Piece piece, Path copy) throws IOException, ObjectStoreException {

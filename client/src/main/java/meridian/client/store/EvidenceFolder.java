@@ -9,8 +9,8 @@ import meridian.protocol.crypto.Sha256;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.StartupException;
 
-/// One file for each piece of evidence, named by its hash. Unlike the index it cannot be rebuilt, and a damaged file
-/// may hide a halt, so damage is the operator's to judge.
+/// Two files for each piece of evidence, named by its hash. Unlike the index it cannot be rebuilt, and it may hold a
+/// halt, so damage to both is the operator's to judge.
 record EvidenceFolder(Path folder) {
     private static final String SUFFIX = ".evidence";
 
@@ -19,8 +19,19 @@ record EvidenceFolder(Path folder) {
         for (Path file : Folders.list(folder)) {
             if (!file.toString().endsWith(SUFFIX)) continue;
             byte[] bytes = Files.readAllBytes(file);
+            if (!file.equals(fileFor(bytes)) && Files.exists(copyOf(file))) bytes = Files.readAllBytes(copyOf(file));
             if (!file.equals(fileFor(bytes))) throw new StartupException("damaged_evidence", file + " is damaged");
             all.add(bytes);
+        }
+        return all;
+    }
+
+    /// The same, for the folder's one user.
+    List<byte[]> readAndMend() throws IOException {
+        List<byte[]> all = read();
+        for (byte[] bytes : all) {
+            Path file = fileFor(bytes);
+            if (!Files.exists(copyOf(file)) || Files.mismatch(file, copyOf(file)) >= 0) add(bytes);
         }
         return all;
     }
@@ -28,7 +39,12 @@ record EvidenceFolder(Path folder) {
     void add(byte[] bytes) throws IOException {
         DurableFiles.createFolder(folder);
         DurableFiles.replace(fileFor(bytes), bytes);
+        DurableFiles.replace(copyOf(fileFor(bytes)), bytes);
         DurableFiles.keep(folder);
+    }
+
+    private static Path copyOf(Path file) {
+        return file.resolveSibling(file.getFileName() + ".copy");
     }
 
     private Path fileFor(byte[] bytes) {

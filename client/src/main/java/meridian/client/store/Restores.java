@@ -7,13 +7,19 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import meridian.protocol.crypto.Hash;
+import org.jspecify.annotations.Nullable;
 
 /// The restores of one life of a gateway. A backup may have been made of an index that was damaged already, so none is
 /// tried for ever.
 final class Restores implements IndexFolder.Refill, AutoCloseable {
     /// Damage that shows after a restore may be the disk's or the backup's.
     private static final int MOST_TRIES = 2;
+
+    /// Each restore has threads and buffers, and one bad disk can strike all the banks of a process.
+    private static final Semaphore TURNS = new Semaphore(8);
 
     private final Path data;
     private final BackupShelf shelf;
@@ -35,7 +41,7 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
     @Override
     public boolean restore(boolean isLastUnsound) throws IOException {
         if (isLastUnsound) tries.put(last, MOST_TRIES);
-        Manifest restored = new BackupRestore(shelf, data, patience, this::isWorthTrying).run(closed);
+        Manifest restored = restoreInTurn();
         if (restored == null) return false;
         last = restored.hashes();
         tries.merge(last, 1, Integer::sum);
@@ -46,6 +52,22 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
     @Override
     public void close() {
         closed.complete(null);
+    }
+
+    private @Nullable Manifest restoreInTurn() throws IOException {
+        try {
+            while (!TURNS.tryAcquire(100, TimeUnit.MILLISECONDS)) {
+                if (closed.isDone()) throw new IOException("the restore was called off");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("the restore was called off", e);
+        }
+        try {
+            return new BackupRestore(shelf, data, patience, this::isWorthTrying).run(closed);
+        } finally {
+            TURNS.release();
+        }
     }
 
     private boolean isWorthTrying(Manifest backup) {

@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import meridian.client.UnavailableException;
 import meridian.client.core.port.EarlyStore;
 import meridian.client.core.port.GatewayStore;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Roster;
@@ -123,7 +125,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             var indexFolder = new IndexFolder(resources, folder, ledger, bank, refill);
             IdTable table = indexFolder.open();
             try {
-                List<byte[]> evidence = new EvidenceFolder(folder.resolve(EVIDENCE)).read();
+                List<byte[]> evidence = new EvidenceFolder(folder.resolve(EVIDENCE)).readAndMend();
                 indexFolder.reached(table.summary());
                 return new RocksStore(resources, folder, lock, evidence, indexFolder, table);
             } catch (IOException | RuntimeException e) {
@@ -145,6 +147,17 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
                 lock.switched();
                 isSwitched = true;
                 early.share();
+            } catch (IOException e) {
+                LOG.log(Level.ERROR, "cannot bring " + folder + " to the new rules: " + e);
+            }
+        });
+    }
+
+    @Override
+    public void markFourthRules() {
+        writer.execute(() -> {
+            try {
+                if (!Files.exists(folder.resolve(FourthRules.FOLDER_MARK))) lock.switchedToFourth();
             } catch (IOException e) {
                 LOG.log(Level.ERROR, "cannot bring " + folder + " to the new rules: " + e);
             }
@@ -272,7 +285,11 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         var done = new CompletableFuture<Void>();
         later(done, () -> {
             Folders.delete(target);
-            Backups.write(folder, target, table, evidence());
+            try {
+                Backups.write(folder, target, table, evidence());
+            } catch (RocksDBException | DamagedIndexException e) {
+                throw new IOException("cannot make a snapshot: " + e.getMessage(), e);
+            }
         });
         return done.thenApply(_ -> target);
     }
@@ -325,7 +342,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     private synchronized void later(CompletableFuture<Void> done, Work work) {
         hurry();
         if (!writer.offer(() -> run(done, work)))
-            done.completeExceptionally(new IllegalStateException("the store is closed"));
+            done.completeExceptionally(new UnavailableException("the store is closed"));
     }
 
     private static void run(CompletableFuture<Void> done, Work work) {

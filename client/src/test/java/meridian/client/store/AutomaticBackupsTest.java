@@ -421,6 +421,32 @@ class AutomaticBackupsTest {
         }
     }
 
+    @Test
+    void noBackupCountsOnAPieceThatAnotherGatewayIsAboutToRemove() throws Exception {
+        try (var tidy = new Life(shelf(faulty));
+                var twin = new Life(shelf(honest))) {
+            twin.backUp(1, 3);
+            for (String name : shelf(honest).manifests()) shelf(honest).withdraw(name);
+            var isCalledWhole = new AtomicBoolean();
+            var isFirst = new AtomicBoolean(true);
+            faulty.hook = (verb, name) -> {
+                if (!verb.equals("delete") || !name.contains("/pieces/") || !isFirst.getAndSet(false)) return;
+                try {
+                    isCalledWhole.set(twin.writer.backUp());
+                } catch (ObjectStoreException _) {
+                    // It tries again at its next turn.
+                }
+            };
+
+            tidy.backUp(1, 1);
+
+            assertFalse(isFirst.get());
+            assertEquals(isCalledWhole.get() ? 3 : 1, restoredBatches());
+            assertTrue(twin.writer.backUp());
+            assertEquals(3, restoredBatches());
+        }
+    }
+
     private AutomaticBackups backupsOf(Path data, Duration interval) {
         return new AutomaticBackups(new BackupSettings(faulty, interval), data, OWNER, key(3));
     }

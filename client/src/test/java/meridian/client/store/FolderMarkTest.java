@@ -1,11 +1,13 @@
 package meridian.client.store;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +25,19 @@ class FolderMarkTest {
             }
             assertTrue(Files.exists(mark));
             RocksStore.open(resources, data, Hash.ZERO, 0).close();
+        }
+    }
+
+    @Test
+    void soItDoesAtTheSwitchToTheFourthRules(@TempDir Path data) {
+        try (var resources = new RocksResources()) {
+            for (boolean hasSwitched : new boolean[] {false, true, true}) {
+                try (var store = RocksStore.open(resources, data, Hash.ZERO, 0)) {
+                    store.markSwitched();
+                    if (hasSwitched) store.markFourthRules();
+                }
+                assertEquals(hasSwitched, Files.exists(data.resolve(FourthRules.FOLDER_MARK)));
+            }
         }
     }
 }

@@ -21,6 +21,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import meridian.client.core.port.GatewayStore.Addition;
@@ -271,6 +272,22 @@ class RocksStoreTest {
             assertEquals(Marker.START, store.marker());
             assertArrayEquals(new byte[] {1, 2, 3}, store.evidence().getFirst());
         }
+    }
+
+    @Test
+    void damagedEvidenceIsMendedFromItsCopy() throws IOException {
+        try (var store = open(data)) {
+            store.keepEvidence(new byte[] {1, 2, 3});
+        }
+        List<Path> files = Folders.list(data.resolve("evidence"));
+        for (Path file : files) {
+            damage(file, 50);
+            try (var store = open(data)) {
+                assertArrayEquals(new byte[] {1, 2, 3}, store.evidence().getFirst());
+            }
+        }
+        for (Path file : files) damage(file, 50);
+        assertRefused("damaged_evidence", () -> open(data));
     }
 
     @Test

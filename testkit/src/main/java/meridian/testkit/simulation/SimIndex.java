@@ -79,6 +79,11 @@ final class SimIndex implements GatewayStore {
     }
 
     @Override
+    public void markFourthRules() {
+        // Likewise.
+    }
+
+    @Override
     public Marker marker() {
         return additions.isEmpty() ? Marker.START : additions.getLast().marker();
     }

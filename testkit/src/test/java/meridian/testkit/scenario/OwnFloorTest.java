@@ -248,14 +248,14 @@ class OwnFloorTest {
     }
 
     @Test
-    @KnownBug("nothing was proven")
     void soDoesAWriterThatIsToldToTakeOverInTheOutage() {
         Operation paid = transfer();
         long height = answerEarlyAndLoseTheCommits(writer, paid);
         var _ = writer.core().takeOver(ofSeconds(1));
         consortium.runFor(ofSeconds(3));
 
-        ExpectedFailure.promise(() -> requireProven(writer.lookup(paid.id(), height, true)));
+        requireProven(writer.lookup(paid.id(), height, true));
+        assertTrue(send(writer, paid).isApplied());
     }
 
     @Test
@@ -306,6 +306,20 @@ class OwnFloorTest {
         requireProven(balance);
         assertEquals(1000, balance.join().state().orElseThrow().balance());
         requireProven(spare.core().withOwnFloor().feed(1, 0, 1, ofSeconds(2)));
+    }
+
+    @Test
+    void aPageFromWithinAHeightDoesNotSendItsReaderBackToTheStartOfThatHeight() {
+        send(writer, transfer());
+        consortium.runFor(ofSeconds(1));
+        consortium.members().forEach(Host::kill);
+        consortium.runFor(ofSeconds(3));
+        Gateway own = writer.core().withOwnFloor();
+        long next = await(own.feed(1, 0, 1, ofSeconds(2))).throughHeight() + 1;
+
+        var page = own.feed(next, 3, 1, ofSeconds(2));
+        consortium.await("the read to end", page::isDone);
+        assertTrue(page.isCompletedExceptionally());
     }
 
     @Test

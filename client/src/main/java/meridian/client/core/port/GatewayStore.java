@@ -24,6 +24,9 @@ public interface GatewayStore {
     /// Marks the folder, in the background, as that of a ledger which has switched. Earlier releases then keep out.
     void markSwitched();
 
+    /// The same at the switch to version 4 of the rules.
+    void markFourthRules();
+
     /// The first record of an id, seeing every addition whose future has completed.
     ///
     /// @param attempt holds at `[start, end)` the packed operation to compare with the recorded one

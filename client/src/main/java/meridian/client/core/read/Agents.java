@@ -37,6 +37,7 @@ public final class Agents {
         this.changed = changed;
         view = AgentView.of(environment.genesis());
         if (view.cutOver() != null) switched();
+        if (view.fourth() != null) environment.store().markFourthRules();
     }
 
     /// For any thread.
@@ -109,6 +110,7 @@ public final class Agents {
     }
 
     private void adopt(Hash state, Commit commit, AgentView next) {
+        if (view.fourth() == null && next.fourth() != null) environment.store().markFourthRules();
         membership = state;
         provenHeight = commit.height();
         view = next;

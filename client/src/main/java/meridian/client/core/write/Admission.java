@@ -64,6 +64,7 @@ public final class Admission {
 
     /// Answers the positions whose ids are known, and leaves the rest as they are.
     static void replay(GatewayStore store, Tenure tenure, Submission submission) {
+        tenure.replayRetired(submission);
         var admission = new Admission(store, tenure, submission, null);
         for (; admission.cursor.next(); admission.position++) {
             if (!submission.isAnswered(admission.position)) admission.replay();

@@ -5,9 +5,7 @@ import static meridian.client.GatewayState.WRITING;
 
 import java.lang.System.Logger.Level;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -90,8 +88,7 @@ public final class Tenure implements BankChain.Listener {
     private final BankChain chain;
     private final Horizon horizon;
 
-    /// What earlier lives signed. Their callers still wait, and it may still apply until a later opening has.
-    private final Map<Hash, Parcel> retired = new HashMap<>();
+    private final Retired retired = new Retired();
 
     private Signer signer;
     private Phase phase;
@@ -223,12 +220,19 @@ public final class Tenure implements BankChain.Listener {
                         Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
                         entry.kind(),
                         asOf);
+            Lookup earlier = fitness.hasQuorum() ? null : retired.find(new UUID(idHigh, idLow), asOf);
+            if (earlier != null && earlier.answer() != null) return earlier;
             if (horizon.hides(idHigh, idLow))
                 return new Lookup(Answer.uncertified(Status.EXPIRED, Reasons.ID_EXPIRED), asOf);
         } catch (DamagedIndexException e) {
             indexFailed(e);
         }
         return new Lookup(null, asOf);
+    }
+
+    /// Repeats the early answers of its earlier lives, while no opening can bring them into the index.
+    void replayRetired(Submission submission) {
+        if (!fitness.hasQuorum()) retired.replay(submission);
     }
 
     /// Whether the index has this very operation of the bank, with this outcome at this place.
@@ -300,6 +304,7 @@ public final class Tenure implements BankChain.Listener {
         proven.clear();
         chain.restarted(lastHeight);
         if (opening() != null) enter(new Preparing(insists()));
+        retired.doubt();
     }
 
     /// Starts afresh once a halt is lifted.
@@ -491,7 +496,7 @@ public final class Tenure implements BankChain.Listener {
     private void enter(Phase next) {
         listener.lifeEnded();
 
-        retired.putAll(outbox.abandon());
+        retired.addAll(outbox.abandon());
         outbox = new Outbox(environment, inbox, nodes, signer);
         writes.lifeEnded();
         phase = next;
