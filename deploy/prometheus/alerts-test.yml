@@ -145,6 +145,18 @@ tests:
       - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples: [{ labels: '{alertname="MeridianGatewayBackupStale", bank="B01"}', value: 1 }]
+  - name: a message that runs out alerts for an hour, also if it does so at a start
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_messages_run_out_total{bank="B01"}', values: 1x70 }
+      - { series: 'meridian_gateway_messages_run_out_total{bank="B02"}', values: 0x70 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="MeridianMessagesRunOut", bank="B01"}', value: 1 }]
+      - expr: ALERTS
+        eval_time: 68m
+        exp_samples: []
   - name: a device that stays down alerts, and one that falters does not
     interval: 1m
     input_series:

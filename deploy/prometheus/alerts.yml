@@ -170,6 +170,12 @@ groups:
         annotations:
           summary: "The newest backup of the gateway of {{ $labels.bank }} on {{ $labels.instance }} is {{ $value | humanizeDuration }} old"
           runbook: docs/monitoring.md#meridiangatewaybackupstale
+      - alert: MeridianMessagesRunOut
+        expr: meridian_gateway_messages_run_out_total > 0 unless meridian_gateway_messages_run_out_total == meridian_gateway_messages_run_out_total offset 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Messages {{ $labels.way }} by {{ $labels.bank }} have run out unacknowledged on {{ $labels.instance }}"
+          runbook: docs/monitoring.md#meridianmessagesrunout
       - alert: MeridianKeyUnavailable
         expr: meridian_key_available == 0
         for: 30s

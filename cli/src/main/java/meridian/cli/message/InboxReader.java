@@ -126,10 +126,12 @@ final class InboxReader {
     private synchronized void keep(InboxMessage message) {
         String name = nameOf(message.ref(), message.type());
         if (message.isOutcome()) answered.remove(message.ref());
-        if (!seen.add(name)) return;
-        if (seen.size() > REMEMBERED) seen.removeFirst();
+        if (seen.contains(name)) return;
         OutputFiles.write(folder.resolve(name + ".xml"), message.xml().getBytes(UTF_8));
         OutputFiles.write(folder.resolve(name + ".json"), Json.toBytes(message.json()));
+        // Only now, or the other gateway's copy would be acknowledged after a failed write.
+        seen.add(name);
+        if (seen.size() > REMEMBERED) seen.removeFirst();
         print(out, message);
         Terminal.out().flush();
         hasTaken |= verdict == null;

@@ -26,6 +26,9 @@ final class Correspondent {
     /// A letter that stands for this long may be waiting for a gateway that is not known yet.
     private static final long CALL_NANOS = 200_000_000;
 
+    /// And after this, for one that reaches no standby.
+    private static final long DETOUR_NANOS = 2 * CALL_NANOS;
+
     /// Through each relay. One may cost a signature's check and a key exchange.
     private static final int STRANGERS_PER_SECOND = 16;
 
@@ -69,6 +72,12 @@ final class Correspondent {
             only.send(letter);
         }
         return true;
+    }
+
+    void repeat(Letter letter) {
+        for (Line line : lines.values()) {
+            if (!line.isBehind()) line.send(letter);
+        }
     }
 
     void answered(Letter question, Line by) {
@@ -154,6 +163,9 @@ final class Correspondent {
         if (relay == null) return;
         nextCallNanos = now + CALL_NANOS;
         relays.send(relay, bank, PostMessage.Carry.EVERY_BOX, new Parcel.Greeting(own, true));
+        Peer.Node member = relays.pickMember(turn);
+        if (member != null && relays.isDetour(member) && now - standing.getFirst().madeNanos >= DETOUR_NANOS)
+            relays.send(member, bank, PostMessage.Carry.EVERY_BOX, new Parcel.Greeting(own, true));
         if (lines.isEmpty() && loop.wallMillis() < knocksUntilMs) relays.knock(bank, turn);
     }
 }

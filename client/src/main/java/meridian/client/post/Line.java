@@ -34,7 +34,7 @@ public final class Line {
     private final LinkedHashMap<Long, Sent> unacknowledged = new LinkedHashMap<>();
     private final List<Long> receipts = new ArrayList<>();
     private final long openedNanos;
-    private Peer.Node route;
+    private final Way way;
     private int unsentBytes;
     private int unacknowledgedBytes;
     private long highestHeard;
@@ -50,7 +50,7 @@ public final class Line {
         this.departures = departures;
         this.card = card;
         this.keys = keys;
-        this.route = route;
+        way = new Way(loop, relays, route, Long.hashCode(card.box()));
         openedNanos = heardNanos = loop.nanoTime();
     }
 
@@ -116,7 +116,7 @@ public final class Line {
             highestHeard = frame.number();
             heardNanos = loop.nanoTime();
             unansweredNanos = null;
-            route = carrier;
+            way.heardThrough(carrier);
         }
         acknowledged(arrived, isNews);
         if (!letters.isEmpty() && receipts.size() < MAX_RECEIPTS) receipts.add(frame.number());
@@ -142,7 +142,7 @@ public final class Line {
     void tick() {
         boolean isOverdue = !unacknowledged.isEmpty()
                 && loop.nanoTime() - unacknowledged.firstEntry().getValue().nanos > patienceNanos;
-        if (isOverdue || !relays.isLive(route)) route = relays.after(route, Long.hashCode(card.box()));
+        way.review(isOverdue);
         if (isOverdue) {
             for (Sent sent : unacknowledged.sequencedValues().reversed())
                 sent.letters.reversed().forEach(unsent::addFirst);
@@ -181,7 +181,7 @@ public final class Line {
                 .list(letters, (out, letter) -> out.bytes(letter.bytes));
         receipts.clear();
         Parcel.Frame frame = keys.seal(plain.toBytes());
-        relays.send(route, bank(), card.box(), frame);
+        relays.send(way.relay(), bank(), card.box(), frame);
         return frame.number();
     }
 }

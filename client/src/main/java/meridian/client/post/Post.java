@@ -12,7 +12,6 @@ import meridian.client.core.Gateway;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.SigningDomain;
-import meridian.protocol.flow.Mailbox;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.PostMessage;
@@ -35,8 +34,6 @@ public final class Post {
     private static final Duration TICK = Duration.ofMillis(50);
     private static final long MAX_STANDING_BYTES = 4L * Correspondent.MAX_STANDING_BYTES;
 
-    /// For each relay.
-    private static final long MAILBOX_BYTES = 4 << 20;
     private static final int STRANGERS_PER_SECOND = 500;
 
     /// A secret that is stolen from memory opens no more than this of what a relay has recorded.
@@ -49,7 +46,7 @@ public final class Post {
     private final BiConsumer<Line, byte[]> reader;
     private final Relays relays;
     private final Departures departures;
-    private final Mailbox<Peer.Node> mailbox;
+    private final Arrivals arrivals;
     private final Map<Integer, Correspondent> banks = new LinkedHashMap<>();
     private final Map<Peer.Node, TokenBucket> strangers = new HashMap<>();
     /// Null until the payment key has signed one.
@@ -70,7 +67,7 @@ public final class Post {
         domain = gateway.post().domain();
         relays = new Relays(gateway, loop);
         departures = new Departures(loop);
-        mailbox = new Mailbox<>(loop, MAILBOX_BYTES, Duration.ofSeconds(2));
+        arrivals = new Arrivals(loop);
         renewKey();
     }
 
@@ -92,6 +89,11 @@ public final class Post {
     /// head start, so that the others are usually spared the work.
     public @Nullable Letter ask(int bank, byte[] bytes) {
         return stand(bank, bytes, true);
+    }
+
+    /// Sends a letter that stands once more, to each gateway that keeps up.
+    public void repeat(int bank, Letter letter) {
+        correspondent(bank).repeat(letter);
     }
 
     /// Notes the first answer to a question, before that is withdrawn.
@@ -129,12 +131,16 @@ public final class Post {
 
     private void offer(Peer from, Message message) {
         if (!(from instanceof Peer.Node relay)) return;
-        if (message instanceof Carry carry) mailbox.post(relay, carry.parcel().size(), () -> receive(relay, carry));
-        else if (message instanceof PostMessage.Listening) mailbox.post(relay, 0, () -> relays.answered(relay));
+        if (message instanceof Carry carry)
+            arrivals.post(relay, carry.bank(), carry.parcel().size(), () -> receive(relay, carry));
+        else if (message instanceof PostMessage.Listening)
+            arrivals.post(relay, Arrivals.THE_RELAY, 0, () -> relays.answered(relay));
     }
 
     private void receive(Peer.Node relay, Carry carry) {
         if (key == null || !gateway.hasProvenRoster() || !gateway.roster().hasBank(carry.bank())) return;
+        // A call to the gateways of its own bank reaches this one too.
+        if (carry.fromBox() == key.card().box()) return;
         Correspondent from = correspondent(carry.bank());
         try {
             switch (Reader.decode(carry.parcel().array(), Parcel.VARIANTS::read)) {

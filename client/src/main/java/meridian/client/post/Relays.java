@@ -1,10 +1,8 @@
 package meridian.client.post;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import meridian.client.core.Gateway;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.PostMessage;
@@ -15,9 +13,8 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// The nodes through which a gateway's letters go. It listens at every standby, so a sender may take any. It turns to
-/// the
-/// members only while no standby answers.
+/// The nodes through which a gateway's letters go. No relay passes a parcel to another, so a gateway listens at every
+/// standby and member, and two meet if they reach any one in common. Members carry only what standbys have failed to.
 final class Relays {
     private static final long LISTEN_NANOS = 500_000_000;
     private static final long SILENT_NANOS = 1_200_000_000;
@@ -26,7 +23,8 @@ final class Relays {
     private final Loop loop;
     private final long startedNanos;
     private final Map<Peer.Node, Long> answeredNanos = new HashMap<>();
-    private List<Peer.Node> live = List.of();
+    private List<Peer.Node> standbys = List.of();
+    private List<Peer.Node> members = List.of();
     private long box;
     private long listenedNanos;
 
@@ -43,11 +41,9 @@ final class Relays {
         listenedNanos = now;
         answeredNanos.values().removeIf(at -> now - at > SILENT_NANOS);
         review();
-        var asked = new ArrayList<>(nodes(Role.STANDBY));
-        boolean areSilent =
-                now - startedNanos > SILENT_NANOS && answering(Role.STANDBY).isEmpty();
-        if (asked.isEmpty() || areSilent) asked.addAll(nodes(Role.CORE));
-        for (Peer.Node relay : asked) gateway.post().send(relay, new PostMessage.Listen(box));
+        for (Role role : List.of(Role.STANDBY, Role.CORE)) {
+            for (Peer.Node relay : nodes(role)) gateway.post().send(relay, new PostMessage.Listen(box));
+        }
     }
 
     void answered(Peer.Node relay) {
@@ -55,18 +51,24 @@ final class Relays {
     }
 
     boolean isLive(Peer.Node relay) {
-        return live.contains(relay);
+        return standbys.contains(relay) || members.contains(relay);
     }
 
-    /// Null while none answers.
+    /// Whether it is a member, although a standby answers.
+    boolean isDetour(Peer.Node relay) {
+        return !standbys.isEmpty() && members.contains(relay);
+    }
+
+    /// A standby if any answers, or else a member. Null while none does.
     Peer.@Nullable Node pick(int turn) {
-        return live.isEmpty() ? null : live.get(Math.floorMod(turn, live.size()));
+        if (!standbys.isEmpty()) return standbys.get(Math.floorMod(turn, standbys.size()));
+        boolean mayYetAnswer = loop.nanoTime() - startedNanos < LISTEN_NANOS
+                && !nodes(Role.STANDBY).isEmpty();
+        return mayYetAnswer ? null : pickMember(turn);
     }
 
-    /// Another, if there is one.
-    Peer.Node after(Peer.Node failed, int spread) {
-        int at = live.indexOf(failed);
-        return Objects.requireNonNullElse(pick(at < 0 ? spread : at + 1), failed);
+    Peer.@Nullable Node pickMember(int turn) {
+        return members.isEmpty() ? null : members.get(Math.floorMod(turn, members.size()));
     }
 
     void send(Peer.Node relay, int bank, long toBox, Parcel parcel) {
@@ -81,8 +83,8 @@ final class Relays {
     }
 
     private void review() {
-        live = answering(Role.STANDBY);
-        if (live.isEmpty()) live = answering(Role.CORE);
+        standbys = answering(Role.STANDBY);
+        members = answering(Role.CORE);
     }
 
     private List<Peer.Node> answering(Role role) {

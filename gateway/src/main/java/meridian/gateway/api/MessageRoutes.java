@@ -122,7 +122,7 @@ final class MessageRoutes {
         int bank = message.receiverFrom(call.gateway().bank(), translator(call, message::hasKnownAgents));
         Duration timeout = call.writeTimeout();
         return call.answer(inTime(exchange(call).deliver(bank, message, timeout), timeout), sent -> {
-            boolean isDelivered = sent.reach().isAtLeast(Courier.Reach.HANDED_OUT);
+            boolean isDelivered = sent.reach() == Courier.Reach.TAKEN;
             ObjectNode json = Json.object().put("status", isDelivered ? "delivered" : "pending");
             if (!isDelivered) json.put("reason", sent.reach().name().toLowerCase(Locale.ROOT));
             json.put("to", call.gateway().roster().nameOfBank(bank))

@@ -109,6 +109,9 @@ public final class Tenant {
                 bank,
                 () -> hosted.backupStatus().pendingBytes());
         exchange = new ExchangeHost(hosted.gateway(), hosted.dataFolder(), saltKeys, this::translatorByBank);
+        String runOut = "Messages that nobody acknowledged in seven days";
+        metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "sent"), exchange::sentRunOut);
+        metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "received"), exchange::receivedRunOut);
         hosted.closeFirst(exchange::close);
         exchange.resume();
     }

@@ -36,7 +36,6 @@ final class Case {
     final Seal seal;
     final long amount;
     final long number;
-    final int weight;
 
     /// The same for every offer of this payment, from whichever bank.
     final UUID payment;
@@ -54,6 +53,7 @@ final class Case {
     private final boolean hasUetr;
 
     Bytes xml;
+    int weight;
 
     /// Until it can no longer be accepted. Thousands of cases are kept beyond that.
     @Nullable

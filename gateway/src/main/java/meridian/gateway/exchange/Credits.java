@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,9 +11,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import meridian.client.Lineage;
 import meridian.client.ProvenPage;
 import meridian.client.Reasons;
-import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.exchange.FateStore.Position;
@@ -23,9 +24,10 @@ import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
 
 /// Follows the bank's proven feed into a [FateStore], and says what that proves of an offer. It belongs to the
-/// exchange's
-/// loop.
+/// exchange's loop.
 final class Credits {
+    private static final System.Logger LOG = System.getLogger(Credits.class.getName());
+
     /// The payer has used the id for something else.
     static final Verdict ID_REUSED = Verdict.rejected("AM05", Reasons.ID_REUSED);
 
@@ -33,25 +35,27 @@ final class Credits {
     /// `ACSC` the customer would be credited twice.
     private static final Verdict OTHER_REF = Verdict.rejected("AM05", "paid_under_another_ref");
 
-    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
     /// Between two questions at the end of the feed, so that a busy bank asks for several blocks at once.
     private static final long PACE_NANOS = 10_000_000;
 
+    private static final long STUCK_NANOS = Duration.ofMinutes(1).toNanos();
+
     private record Waiter(long height, Runnable then) {}
 
     interface Listener {
-        /// A credit was accepted if its reference says that this bank was asked. The time is that of its page.
+        /// A page that ends at this ledger time is about to be read.
+        void reading(long timeMs);
+
+        /// A credit was accepted if its reference says that this bank was asked.
         ///
         /// @param known the fates of its id until now
-        void credited(Fate credit, List<Fate> known, boolean wasAccepted, long timeMs);
+        void credited(Fate credit, List<Fate> known, boolean wasAccepted);
 
-        /// A page has been read, and its credits are in the store.
-        void advanced();
-
-        /// The lowest height that a gateway must read again after a restart, or any that is above all.
-        long owedHeight();
+        /// A page has been read through this height, and its credits are in the store.
+        void advanced(long height);
     }
 
     private final Gateway gateway;
@@ -60,8 +64,8 @@ final class Credits {
     private final Listener listener;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private Position next = Position.START;
-    private Position saved = Position.START;
     private long readMs;
+    private long warnsNanos;
     private boolean hasCaughtUp;
 
     Credits(Gateway gateway, Loop loop, FateStore store, Listener listener) {
@@ -71,9 +75,21 @@ final class Credits {
         this.listener = listener;
     }
 
-    void start() {
-        next = saved = store.position();
+    /// Drops what restart ceremonies may have voided since the store was written, and gives the height from which it
+    /// reads on.
+    long start() {
+        Position stored = store.position();
+        Lineage lineage = gateway.lineage();
+        long replaced = lineage.firstReplacedSince(Math.max(0, stored.restarts()));
+        next = new Position(Math.min(stored.height(), replaced), Math.max(stored.restarts(), lineage.restarts()));
+        if (replaced < Long.MAX_VALUE) store.rewind(next);
+        warnsNanos = loop.nanoTime() + STUCK_NANOS;
         ask();
+        return next.height();
+    }
+
+    static boolean isAcceptedCredit(FeedEntry entry) {
+        return entry.payee() && entry.event() == FeedEntry.Event.TRANSFER && Seal.isAccepted(entry.reference());
     }
 
     /// Whether it has once reached the end of the feed.
@@ -132,16 +148,21 @@ final class Credits {
     void remember(Fate unpaid) {
         List<Fate> known = store.fatesOf(unpaid.id());
         if (known.stream().noneMatch(fate -> fate.payer() == unpaid.payer()))
-            store.write(Map.of(unpaid.id(), with(known, unpaid)), List.of(), saved);
+            store.write(Map.of(unpaid.id(), with(known, unpaid)), List.of(), next);
     }
 
     private void ask() {
+        // Its listener goes by the ledger's time.
+        if (gateway.agents().timeMillis() == 0) {
+            loop.after(PACE_NANOS, this::ask);
+            return;
+        }
         long askedNanos = loop.nanoTime();
         var _ = gateway.post()
                 .feed(next.height(), next.restarts(), PAGE_TIMEOUT)
                 .whenComplete((page, failure) -> loop.post(() -> {
                     if (page == null) {
-                        if (failure.getCause() instanceof RestartedException) beginAgain();
+                        warnIfStuck(failure);
                         loop.after(PAUSE_AFTER_FAILURE, this::ask);
                     } else {
                         take(page.proven(), page.restarts());
@@ -154,17 +175,17 @@ final class Credits {
                 }));
     }
 
-    /// A restart ceremony may have voided credits.
-    private void beginAgain() {
-        store.clear();
-        next = saved = Position.START;
-        readMs = 0;
-        hasCaughtUp = false;
+    private void warnIfStuck(Throwable failure) {
+        if (loop.nanoTime() - warnsNanos < 0) return;
+        warnsNanos = loop.nanoTime() + STUCK_NANOS;
+        String bank = Unreadable.nameOf(gateway, gateway.bank());
+        LOG.log(Level.WARNING, "the inbox of " + bank + " has not been able to read the feed for a minute: " + failure);
     }
 
     private void take(ProvenPage page, int restarts) {
         var changed = new LinkedHashMap<UUID, List<Fate>>();
         var named = new ArrayList<FateStore.Named>();
+        listener.reading(page.timeMs());
         for (FeedEntry entry : page.entries(0)) {
             boolean isTransfer = entry.event() == FeedEntry.Event.TRANSFER;
             if (isTransfer)
@@ -173,15 +194,18 @@ final class Credits {
             if (!entry.payee() || !(isTransfer || entry.event() == FeedEntry.Event.HOLD_POSTED)) continue;
             Fate credit = Fate.ofCredit(entry);
             List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
-            changed.put(credit.id(), with(known, credit));
-            listener.credited(credit, known, isTransfer && Seal.isAccepted(entry.reference()), page.timeMs());
+            // A payer that signs without a gateway can use an id again, and must not change what was told of it.
+            if (known.stream().noneMatch(fate -> fate.payer() == credit.payer()))
+                changed.put(credit.id(), with(known, credit));
+            else if (!known.contains(credit)) continue;
+            listener.credited(credit, known, isAcceptedCredit(entry));
         }
         next = new Position(page.throughHeight() + 1, restarts);
-        saved = new Position(Math.min(next.height(), listener.owedHeight()), restarts);
-        store.write(changed, named, saved);
+        store.write(changed, named, next);
+        warnsNanos = loop.nanoTime() + STUCK_NANOS;
         readMs = page.timeMs();
         hasCaughtUp |= page.reachesTheEnd();
-        listener.advanced();
+        listener.advanced(page.throughHeight());
         for (Waiter waiter : List.copyOf(waiters)) {
             if (waiter.height < next.height() && waiters.remove(waiter)) waiter.then.run();
         }
@@ -189,7 +213,6 @@ final class Credits {
 
     private static List<Fate> with(List<Fate> known, Fate added) {
         if (known.isEmpty()) return List.of(added);
-        return Stream.concat(known.stream().filter(fate -> fate.payer() != added.payer()), Stream.of(added))
-                .toList();
+        return Stream.concat(known.stream(), Stream.of(added)).toList();
     }
 }

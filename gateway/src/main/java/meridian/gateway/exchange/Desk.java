@@ -28,6 +28,7 @@ import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +36,18 @@ import org.jspecify.annotations.Nullable;
 /// The payee's side. It checks each offer, shows it to the bank's system and passes the verdict on. It ends one only by
 /// the certified use of its id, never by a verdict or a deadline. It belongs to the exchange's loop.
 final class Desk implements Credits.Listener {
-    private static final long MAX_BYTES_OF_A_BANK = 64 << 20;
-    private static final long MAX_BYTES = 4 * MAX_BYTES_OF_A_BANK;
+    private static final long MAX_BYTES = 256 << 20;
+
+    /// Open offers of one payer. An honest one has more than one only if its gateways or its copies differ.
+    private static final int MOST_UNDER_AN_ID = 4;
+
+    /// If more offers than these are in doubt, they are reviewed no more often than this.
+    private static final int FEW_IN_DOUBT = 64;
+
+    private static final long REVIEW_NANOS = 500_000_000;
 
     /// The longest limit that a gateway can be given, and some skew.
     private static final long LONGEST_OFFER_MS = Duration.ofMinutes(61).toMillis();
-
-    /// A gateway that starts tells of the credits of this much time before, of which another may not have told.
-    private static final long RETOLD_MS = Duration.ofMinutes(10).toMillis();
 
     /// For so long an offer that seems misrouted may only rest on a newer register than this gateway has.
     private static final long NEWS_NANOS = 1_500_000_000;
@@ -74,10 +79,15 @@ final class Desk implements Credits.Listener {
     /// Those that are not admitted yet.
     private final Set<Case> held = new LinkedHashSet<>();
 
-    private final Room room = new Room(MAX_BYTES_OF_A_BANK, MAX_BYTES);
+    /// Those of them that do not just wait for another offer of their payment to leave.
+    private final Set<Case> inDoubt = new LinkedHashSet<>();
+
+    private final Room room;
+    private final Outcomes outcomes;
+    private final Unreadable unreadable;
     private final Map<Integer, Inquiries> inquiries = new LinkedHashMap<>();
     private final Post post;
-    private final long startedMs;
+    private long reviewedNanos;
 
     /// @param translator by the present directory and register. It may throw an [UnavailableException]
     Desk(
@@ -85,18 +95,31 @@ final class Desk implements Credits.Listener {
             Loop loop,
             Executor helpers,
             FateStore store,
+            Spool spool,
             Supplier<Translator> translator,
             Tray tray,
-            Post post) {
+            Post post,
+            Unreadable unreadable) {
         this.gateway = gateway;
         this.loop = loop;
         this.translator = translator;
         this.tray = tray;
         credits = new Credits(gateway, loop, store, this);
         notary = new Notary(gateway, loop, credits::readMs);
-        readers = new OfferReaders(gateway.genesis(), loop, helpers, this::take);
+        readers = new OfferReaders(gateway.genesis(), loop, helpers, unreadable, this::take);
         this.post = post;
-        startedMs = loop.wallMillis();
+        this.unreadable = unreadable;
+        room = new Room(gateway, MAX_BYTES);
+        outcomes = new Outcomes(gateway, loop, tray, spool, this::isRetold);
+        reviewedNanos = loop.nanoTime() - REVIEW_NANOS;
+    }
+
+    void start() {
+        outcomes.start(credits.start());
+    }
+
+    Outcomes outcomes() {
+        return outcomes;
     }
 
     Credits credits() {
@@ -131,7 +154,7 @@ final class Desk implements Credits.Listener {
             answer(known);
             return;
         }
-        if (room.isFull(line.bank()) || made.ticket.deadlineMs() - loop.wallMillis() > LONGEST_OFFER_MS) return;
+        if (!hasRoomFor(made) || made.ticket.deadlineMs() - nowMs() > LONGEST_OFFER_MS) return;
         if (known != null) {
             made.succeed(known);
             forget(known);
@@ -144,7 +167,23 @@ final class Desk implements Credits.Listener {
         names.add(made);
         made.arrivedNanos = loop.nanoTime();
         held.add(made);
+        inDoubt.add(made);
         review(made);
+    }
+
+    private boolean hasRoomFor(Case made) {
+        Ticket ticket = made.ticket;
+        long others = openUnder(ticket.id()).stream()
+                .filter(each -> each.ticket.payer() == ticket.payer()
+                        && !each.ticket.ref().equals(ticket.ref()))
+                .count();
+        return others < MOST_UNDER_AN_ID
+                && room.admits(ticket.payer(), made.weight)
+                && (made.needsNoVerdict() || !outcomes.isClogged());
+    }
+
+    private long nowMs() {
+        return Math.max(loop.wallMillis(), gateway.agents().timeMillis());
     }
 
     /// Takes the verdict of the bank's system, unless the offer has one or has ended.
@@ -173,25 +212,48 @@ final class Desk implements Credits.Listener {
         inquiriesAt(from).hinted(hint, offer == null || offer.ticket.payer() != from ? null : offer.ticket);
     }
 
-    /// One that fits no offer is told of, since another gateway may have handed its offer out. But not if it could be
-    /// taken for
-    /// the payment of another offer under its id.
     @Override
-    public void credited(Fate credit, List<Fate> known, boolean wasAccepted, long timeMs) {
-        List<Case> offers = List.copyOf(byId.getOrDefault(credit.id(), List.of()));
-        for (Case offer : offers) {
+    public void reading(long timeMs) {
+        outcomes.reading(timeMs);
+    }
+
+    /// This alone tells of a credit, so a late copy of its offer tells nothing again.
+    @Override
+    public void credited(Fate credit, List<Fate> known, boolean wasAccepted) {
+        boolean isTold = wasAccepted && standsAlone(credit, known);
+        for (Case offer : List.copyOf(openUnder(credit.id()))) {
             var _ = weigh(offer, List.of(credit));
+            if (credit.equals(offer.fate) && (offer.isKnownToSystem() || outcomes.isOwed(credit)))
+                outcomes.add(new Delivery.Ended(credit, offer.status()), offer.isKnownToSystem());
         }
-        boolean standsAlone = offers.stream()
+        if (isTold && outcomes.isOwed(credit)) outcomes.add(Delivery.Ended.of(credit), false);
+    }
+
+    /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it could
+    /// be taken for the payment of another offer under its id.
+    private boolean standsAlone(Fate credit, List<Fate> earlier) {
+        return openUnder(credit.id()).stream()
+                        .filter(offer -> !offer.ticket.ref().equals(credit.ref()))
                         .noneMatch(offer -> offer.ticket.payer() == credit.payer() || offer.amount != credit.amount())
-                && known.stream().allMatch(fate -> fate.amount() == credit.amount());
-        if (wasAccepted && standsAlone && timeMs >= startedMs - RETOLD_MS) tray.add(Delivery.Ended.of(credit));
+                && earlier.stream().allMatch(fate -> fate.amount() == credit.amount());
+    }
+
+    private boolean isRetold(FeedEntry entry) {
+        if (!Credits.isAcceptedCredit(entry)) return false;
+        Fate credit = Fate.ofCredit(entry);
+        List<Fate> known = credits.fatesOf(credit.id());
+        return known.contains(credit) && standsAlone(credit, known.subList(0, known.indexOf(credit)));
     }
 
     @Override
-    public void advanced() {
+    public void advanced(long height) {
+        outcomes.readThrough(height);
         while (!byDeadline.isEmpty() && credits.hasLapsed(byDeadline.first().ticket)) lapse(byDeadline.first());
-        List.copyOf(held).forEach(this::review);
+        if (credits.hasCaughtUp()
+                && (inDoubt.size() <= FEW_IN_DOUBT || loop.nanoTime() - reviewedNanos >= REVIEW_NANOS)) {
+            reviewedNanos = loop.nanoTime();
+            List.copyOf(inDoubt).forEach(this::review);
+        }
         notary.tryAgain();
         byDeadline.stream()
                 .limit(OVERDUE_AT_ONCE)
@@ -199,11 +261,6 @@ final class Desk implements Credits.Listener {
                 .forEach(offer -> inquiriesAt(offer.ticket.payer()).ask(offer.ticket));
         inquiries.values().removeIf(Inquiries::isIdle);
         inquiries.values().forEach(Inquiries::remind);
-    }
-
-    @Override
-    public long owedHeight() {
-        return tray.lowestCreditHeight();
     }
 
     /// Admits an offer that is held, or refuses it, if it can be told yet.
@@ -215,7 +272,10 @@ final class Desk implements Credits.Listener {
         }
         // The system sees one offer of a payment at a time, so that a verdict by UETR is never in doubt.
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
-            if (other.isAdmitted && !other.isOverdue && other.payment.equals(offer.payment)) return;
+            if (other.isAdmitted && !other.isOverdue && other.payment.equals(offer.payment)) {
+                inDoubt.remove(offer);
+                return;
+            }
         }
         Payment read = translated(offer);
         if (read == null) return;
@@ -224,7 +284,7 @@ final class Desk implements Credits.Listener {
                 refuse(offer, read.payeeBank() == gateway.bank() ? "DNOR" : "CNOR");
             return;
         }
-        held.remove(offer);
+        release(offer);
         offer.isAdmitted = true;
         if (offer.account == null) offer.account = read.instruction().to();
         if (offer.code == null) {
@@ -241,6 +301,11 @@ final class Desk implements Credits.Listener {
                     ? null
                     : translator.get().translate(List.of(offer.message)).getFirst();
         } catch (UnavailableException | Invalid _) {
+            return null;
+        } catch (RuntimeException e) {
+            unreadable.report(offer.ticket.payer(), e);
+            putAway(offer);
+            forget(offer);
             return null;
         }
     }
@@ -259,7 +324,6 @@ final class Desk implements Credits.Listener {
 
     /// It overrules an acceptance that has not left yet.
     private void refuse(Case offer, String code) {
-        held.remove(offer);
         tray.withdraw(offer.ticket.ref());
         offer.isRefused = offer.code == null || offer.isRefused;
         offer.code = code;
@@ -268,8 +332,12 @@ final class Desk implements Credits.Listener {
 
     private void answer(Case offer) {
         if (offer.isAccepted() && offer.isAdmitted && offer.account == null) offer.code = NO_SUCH_ACCOUNT;
-        if (offer.code != null && !offer.isAccepted()) notary.reject(offer, offer.code);
-        else if (offer.isAccepted() && offer.isAdmitted && !offer.isOverdue) notary.accept(offer);
+        if (offer.code != null && !offer.isAccepted()) {
+            notary.reject(offer, offer.code);
+            dropText(offer);
+        } else if (offer.isAccepted() && offer.isAdmitted && !offer.isOverdue) {
+            notary.accept(offer);
+        }
     }
 
     private Inquiries inquiriesAt(int payer) {
@@ -308,20 +376,33 @@ final class Desk implements Credits.Listener {
         putAway(offer);
         close(offer);
         names.ended(offer);
-        // Another of the bank's gateways may have handed it out.
-        if (!offer.isAdmitted && !offer.isKnownToSystem() && !fate.isCredit()) return;
-        if (!fate.isCredit()) credits.remember(fate);
-        if (fate.isCredit() || !offer.needsNoVerdict()) tray.add(new Delivery.Ended(fate, offer.status()));
+        // Another of the bank's gateways may have handed out one that is only admitted here.
+        if (fate.isCredit() || (!offer.isAdmitted && !offer.isKnownToSystem())) return;
+        credits.remember(fate);
+        if (!offer.needsNoVerdict()) outcomes.add(new Delivery.Ended(fate, offer.status()), offer.isKnownToSystem());
     }
 
-    /// Frees what only an offer needs that can still be accepted.
+    /// Frees what only an offer needs that can still be answered.
     private void putAway(Case offer) {
+        dropText(offer);
         if (byDeadline.remove(offer)) room.charge(offer.ticket.payer(), -offer.weight);
+        offer.lines.clear();
+        tray.withdraw(offer.ticket.ref());
+        openUnder(offer.ticket.id()).stream().filter(held::contains).forEach(inDoubt::add);
+    }
+
+    /// And what only one needs that can still be accepted.
+    private void dropText(Case offer) {
+        room.charge(offer.ticket.payer(), -offer.xml.size());
+        offer.weight -= offer.xml.size();
         offer.xml = new Bytes(new byte[0]);
         offer.message = null;
-        offer.lines.clear();
+        release(offer);
+    }
+
+    private void release(Case offer) {
         held.remove(offer);
-        tray.withdraw(offer.ticket.ref());
+        inDoubt.remove(offer);
     }
 
     private void close(Case offer) {

@@ -25,12 +25,11 @@ import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.port.Loop;
-import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 
 /// One gateway's part in the messages between banks, as payer and as payee. It reaches the world only through its loop,
-/// its
-/// store and its gateway. Every method may be called from any thread, and what is chained to a future must be brief.
+/// its stores and its gateway. Every method may be called from any thread, and what is chained to a future must be
+/// brief. A call that is open when its [life][Lives] ends fails with an [UnavailableException].
 public final class Exchange {
     private static final Duration TICK = Duration.ofMillis(25);
 
@@ -48,6 +47,8 @@ public final class Exchange {
     private final Statuses statuses;
     private final Allowance allowance = Allowance.of(128 << 20);
     private final Returns returns;
+    private final Unreadable unreadable;
+    private final OpenCalls calls = new OpenCalls();
 
     /// Makes one that does nothing until [#start].
     ///
@@ -63,17 +64,17 @@ public final class Exchange {
             Spool spool,
             SaltKeys keys,
             Supplier<Translator> translator) {
-
         this.loop = loop;
+        unreadable = new Unreadable(gateway, loop);
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);
         patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        desk = new Desk(gateway, loop, helpers, store, translator, tray, post);
+        desk = new Desk(gateway, loop, helpers, store, spool, translator, tray, post, unreadable);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         verdicts = new Verdicts(gateway, loop, desk, translator);
         courier = new Courier(gateway, loop, post, keys, spool);
-        notices = new Notices(gateway, loop, post, desk.credits(), tray, spool);
+        notices = new Notices(gateway, loop, post, desk.credits(), tray, spool, unreadable);
         offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
         var originals = new Originals(gateway, loop, desk.credits());
         statuses = new Statuses(gateway, loop, originals, offers, desk, verdicts);
@@ -81,7 +82,7 @@ public final class Exchange {
     }
 
     public void start() {
-        loop.post(desk.credits()::start);
+        loop.post(desk::start);
         post.start();
         loop.post(courier::start);
         loop.post(notices::start);
@@ -92,6 +93,17 @@ public final class Exchange {
         });
     }
 
+    /// The last call on its loop. It completes once all is on disk.
+    CompletableFuture<?> end() {
+        calls.end();
+        return desk.outcomes().saveMark();
+    }
+
+    /// Call it on the loop.
+    boolean hasErrands() {
+        return courier.hasErrands();
+    }
+
     /// Offers each transaction to its payee's bank, and settles it by the verdict. It answers by the timeout, and goes
     /// on with what is open until that has ended.
     ///
@@ -99,7 +111,7 @@ public final class Exchange {
     /// @param cuttings see [Posted#cuttings]
     public CompletableFuture<Settled> pay(
             Settler settler, List<Payment> payments, List<byte[]> cuttings, Await await, Duration timeout) {
-        return offering.pay(settler, payments, cuttings, allowance, await, timeout);
+        return calls.of(offering.pay(settler, payments, cuttings, allowance, await, timeout));
     }
 
     /// Pays returns. It answers by the timeout, and goes on with what is open for a while.
@@ -110,18 +122,18 @@ public final class Exchange {
             List<byte[]> cuttings,
             Await await,
             Duration timeout) {
-        return returns.pay(settler, translator, sent, cuttings, allowance, await, timeout);
+        return calls.of(returns.pay(settler, translator, sent, cuttings, allowance, await, timeout));
     }
 
     /// Takes a message that moves nothing to another bank's inbox.
     public CompletableFuture<Courier.Sent> deliver(int bank, Investigation message, Duration timeout) {
-        return courier.deliver(bank, message.xml(), timeout);
+        return calls.of(courier.deliver(bank, message.xml(), timeout));
     }
 
     /// It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> statusOf(
             Settler settler, Translator translator, StatusRequest request, Duration timeout) {
-        return statuses.of(request, settler, translator, timeout);
+        return calls.of(statuses.of(request, settler, translator, timeout));
     }
 
     /// Waits for messages to this bank.
@@ -151,9 +163,12 @@ public final class Exchange {
                 case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
                 case Note.Notice notice -> notices.arrived(line, notice);
                 case Note.Noted noted -> courier.noted(line.bank(), noted);
+                case Note.Copy copy -> courier.copy(line, copy);
+                case Note.Copied copied -> courier.copied(line.bank(), copied);
             }
-        } catch (MalformedException _) {
-            // Its sender takes that for silence, and the other letters of its frame are still read.
+        } catch (RuntimeException e) {
+            // If the index has failed, the next page of the feed finds that too.
+            unreadable.report(line.bank(), e);
         }
     }
 
@@ -162,6 +177,6 @@ public final class Exchange {
         loop.post(() -> {
             var _ = body.get().thenAccept(result::complete);
         });
-        return result;
+        return calls.of(result);
     }
 }

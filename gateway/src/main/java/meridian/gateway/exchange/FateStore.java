@@ -8,7 +8,7 @@ import meridian.client.Feed;
 /// A bank's index of its credits and of the offers that it has seen end, by id, and of the payments from and to it by
 /// their short names. It may lose its latest writes or all of them, but never an earlier one alone. The payments are
 /// then read from the feed again.
-public interface FateStore {
+public interface FateStore extends AutoCloseable {
     /// Bounds what another bank can make a look-up cost.
     int MOST_OF_A_NAME = 256;
 
@@ -30,5 +30,11 @@ public interface FateStore {
 
     void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position);
 
+    /// Drops all from this position's height on, and then takes that position.
+    void rewind(Position position);
+
     void clear();
+
+    @Override
+    void close();
 }

@@ -3,24 +3,32 @@ package meridian.gateway.exchange;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
 /// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and its callers try
 /// again.
-record FolderSpool(Path folder) implements Spool {
+record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut) implements Spool {
     private static final System.Logger LOG = System.getLogger(FolderSpool.class.getName());
     private static final Pattern NAME =
             Pattern.compile("([A-Z]+)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
@@ -53,24 +61,15 @@ record FolderSpool(Path folder) implements Spool {
 
     @Override
     public CompletableFuture<Boolean> put(Item item, byte[] letter) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        if (!Files.exists(folder)) SecretFiles.createFolder(folder);
-                        DurableFiles.replace(fileOf(item), letter);
-                        return true;
-                    } catch (IOException e) {
-                        report("write to", e);
-                        return false;
-                    }
-                },
-                writerOf(item));
+        return CompletableFuture.supplyAsync(() -> write(fileOf(item), letter), writerOf(item));
     }
 
     @Override
     public byte @Nullable [] read(Item item) {
         try {
             return Files.readAllBytes(fileOf(item));
+        } catch (NoSuchFileException _) {
+            return new byte[0];
         } catch (IOException e) {
             report("read from", e);
             return null;
@@ -86,6 +85,49 @@ record FolderSpool(Path folder) implements Spool {
                 report("delete from", e);
             }
         });
+    }
+
+    @Override
+    public void countRunOut(Side side) {
+        runOut.accept(side);
+    }
+
+    @Override
+    public @Nullable Mark mark() {
+        try {
+            byte[] stored = Files.readAllBytes(markFile);
+            var in = new Reader(stored);
+            var mark = new Mark(Math.max(1, in.u64()), in.u32(), in.u32());
+            MalformedException.require(Arrays.equals(stored, encode(mark)), "it is damaged");
+            return mark;
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException | MalformedException e) {
+            LOG.log(Level.ERROR, "cannot read " + markFile + ", so the inbox may omit older credits of the feed: " + e);
+            return null;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putMark(Mark mark) {
+        return CompletableFuture.supplyAsync(
+                () -> write(markFile, encode(mark)), WRITERS.get(Math.floorMod(markFile.hashCode(), WRITERS.size())));
+    }
+
+    private static byte[] encode(Mark mark) {
+        Writable place = out -> out.u64(mark.height()).u32(mark.index()).u32(mark.restarts());
+        return new Writer().put(place).put(Sha256.of("inbox-mark/1", place)).toBytes();
+    }
+
+    private boolean write(Path file, byte[] content) {
+        try {
+            if (file.startsWith(folder) && !Files.exists(folder)) SecretFiles.createFolder(folder);
+            DurableFiles.replace(file, content);
+            return true;
+        } catch (IOException e) {
+            report("write to", e);
+            return false;
+        }
     }
 
     private Path fileOf(Item item) {

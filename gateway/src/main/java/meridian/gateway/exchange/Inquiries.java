@@ -52,6 +52,8 @@ final class Inquiries {
         if (asked.size() >= MAX_ASKED
                 || hinted.contains(ticket.ref())
                 || asked.putIfAbsent(ticket.ref(), ticket) != null) return;
+        // The gateway that made the offer may be gone, and no other have used messages.
+        post.wake(ticket.payer(), loop.wallMillis() + PATIENCE.toMillis());
         Letter letter = post.send(ticket.payer(), Note.encode(new Note.Inquiry(ticket)));
         loop.after(PATIENCE, () -> {
             asked.remove(ticket.ref());

@@ -18,8 +18,10 @@ sealed interface Note extends Writable {
             .with(2, Answer.class, in -> new Answer(SignedVerdict.read(in)))
             .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()))
             .with(4, Inquiry.class, in -> new Inquiry(Ticket.read(in)))
-            .with(5, Notice.class, in -> new Notice(in.optional(Paid::read), new Bytes(in.bytes(in.remaining()))))
-            .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values())));
+            .with(5, Notice.class, Notice::read)
+            .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values())))
+            .with(7, Copy.class, in -> new Copy(in.u16(), Notice.read(in)))
+            .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml) implements Note {
@@ -70,6 +72,10 @@ sealed interface Note extends Writable {
     ///
     /// @param paid null if it moves nothing
     record Notice(@Nullable Paid paid, Bytes xml) implements Note {
+        static Notice read(Reader in) {
+            return new Notice(in.optional(Paid::read), new Bytes(in.bytes(in.remaining())));
+        }
+
         Ticket.Ref ref(int sender) {
             Hash hash = Sha256.of("notice-ref/1", out -> out.u16(sender).put(this));
             return new Ticket.Ref(hash.a(), hash.b());
@@ -108,6 +114,22 @@ sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             out.put(ref).u8(reach.ordinal());
+        }
+    }
+
+    /// To the sender's other gateways, for them to keep and deliver too. Release 4.0.0 drops it unread.
+    record Copy(int receiver, Notice notice) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.u16(receiver).put(notice);
+        }
+    }
+
+    /// A [Copy] is on the disk of one of them.
+    record Copied(int receiver, Ticket.Ref ref) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.u16(receiver).put(ref);
         }
     }
 

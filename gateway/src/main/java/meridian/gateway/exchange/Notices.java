@@ -3,60 +3,106 @@ package meridian.gateway.exchange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
+import meridian.gateway.exchange.Courier.Reach;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
-import meridian.gateway.json.Invalid;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.MalformedException;
-import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
 /// The receiver's side of a [Courier]. The message of a transfer reaches the inbox and the [Spool] only once the feed
 /// has the credit that it seals. Until then it is dropped, and comes again. It belongs to the exchange's loop.
 final class Notices {
-    private static final long MAX_BYTES_OF_A_BANK = 16 << 20;
+    private static final long MAX_BYTES = 64 << 20;
     private static final int TAKEN_KEPT = 16_384;
     private static final Duration PAUSE = Duration.ofMillis(50);
     private static final Duration LONG_PAUSE = Duration.ofSeconds(5);
 
+    /// A message that is [Reach#IN_INBOX]. Its sender is told so only once it is on disk.
+    private static final class Held {
+        final Spool.Item item;
+        /// What the inbox calls it. All copies of a transfer's message have its credit's, whatever their headers say.
+        final Ticket.Ref shown;
+        /// Whether the last write to the spool has succeeded.
+        CompletableFuture<Boolean> saving;
+
+        Held(Spool.Item item, Ticket.Ref shown, boolean isSaved) {
+            this.item = item;
+            this.shown = shown;
+            saving = CompletableFuture.completedFuture(isSaved);
+        }
+    }
+
     private final Gateway gateway;
     private final Loop loop;
     private final Spool spool;
+    private final Custody custody;
     private final Post post;
     private final Credits credits;
     private final Tray tray;
-    private final Room room = new Room(MAX_BYTES_OF_A_BANK, 4 * MAX_BYTES_OF_A_BANK);
-    private final Map<Ticket.Ref, Courier.Reach> held = new HashMap<>();
-    /// Those that are held and not on disk. Their senders are not told that they are in the inbox.
-    private final Map<Ticket.Ref, Spool.Item> unsaved = new HashMap<>();
-
-    private final Set<Ticket.Ref> saving = new HashSet<>();
+    private final Unreadable unreadable;
+    private final Room room;
+    private final Map<Ticket.Ref, Held> held = new LinkedHashMap<>();
+    private final Map<Ticket.Ref, Set<Held>> byShown = new HashMap<>();
+    /// By what the inbox called them.
     private final SequencedSet<Ticket.Ref> taken = new LinkedHashSet<>();
 
-    Notices(Gateway gateway, Loop loop, Post post, Credits credits, Tray tray, Spool spool) {
+    Notices(Gateway gateway, Loop loop, Post post, Credits credits, Tray tray, Spool spool, Unreadable unreadable) {
         this.loop = loop;
         this.spool = spool;
         this.gateway = gateway;
         this.post = post;
         this.credits = credits;
         this.tray = tray;
+        this.unreadable = unreadable;
+        custody = new Custody(gateway, loop, spool);
+        room = new Room(gateway, MAX_BYTES);
     }
 
-    /// Takes up what an earlier process has left.
+    /// Takes up what an earlier life has left.
     void start() {
         restore(new ArrayList<>(spool.items(Spool.Side.FROM)));
+        loop.every(LONG_PAUSE, () -> {
+            for (Held each : List.copyOf(held.values())) {
+                if (custody.runsOut(each.item)) end(each);
+            }
+        });
+    }
+
+    /// @throws RuntimeException unless it is what a gateway sends
+    void arrived(Line line, Note.Notice notice) {
+        int from = line.bank();
+        Ticket.Ref ref = notice.ref(from);
+        Fate credit = creditOf(from, notice);
+        if (taken.contains(credit == null ? ref : credit.ref())) {
+            line.reply(noted(ref, Reach.TAKEN));
+            return;
+        }
+        byte[] letter = Note.encode(notice);
+        Held known = held.get(ref);
+        if (known == null) {
+            Spool.Item item = custody.itemOf(Spool.Side.FROM, from, ref, letter.length);
+            if ((notice.paid() != null && credit == null) || !room.admits(from, item.weight())) return;
+            known = admit(item, read(from, ref, notice, credit), false);
+        }
+        if (!known.saving.isDone()) return;
+        if (!known.saving.join()) known.saving = spool.put(known.item, letter);
+        var _ = known.saving.thenAccept(isSaved -> {
+            if (isSaved) loop.post(() -> line.reply(noted(ref, Reach.IN_INBOX)));
+        });
     }
 
     private void restore(List<Spool.Item> items) {
@@ -65,91 +111,78 @@ final class Notices {
     }
 
     private boolean isRestoredOrDropped(Spool.Item item) {
-        boolean isWanted = !isKnown(item.ref()) && !item.hasExpired(loop.wallMillis());
-        byte[] letter = isWanted ? spool.read(item) : null;
-        if (isWanted && letter == null) return false;
-        try {
-            if (letter != null
-                    && Reader.decode(letter, Note.VARIANTS::read) instanceof Note.Notice notice
-                    && notice.ref(item.bank()).equals(item.ref())) return admit(item, notice);
-        } catch (MalformedException _) {
-            // It is damaged, and its sender has it too.
+        Held again = held.get(item.ref());
+        if (again != null) return again.item.equals(item) || (again.saving.getNow(false) && drop(item));
+        if (custody.runsOut(item)) return drop(item);
+        byte[] stored = spool.read(item);
+        if (stored == null) return false;
+        Note.Notice notice = custody.check(item, stored);
+        if (notice == null) return drop(item);
+        Fate credit = creditOf(item.bank(), notice);
+        if (notice.paid() != null && credit == null) {
+            // The feed had it when the message was stored.
+            if (credits.readMs() <= item.madeMs() || gateway.lineage().restarts() == 0) return false;
+            custody.reportVoided(item);
+            return drop(item);
         }
+        if (taken.contains(credit == null ? item.ref() : credit.ref())) return drop(item);
+        try {
+            var _ = admit(item, read(item.bank(), item.ref(), notice, credit), true);
+        } catch (RuntimeException e) {
+            // Its sender has been told that it is kept, so the file stays for the operator.
+            unreadable.report(item.bank(), e);
+        }
+        return true;
+    }
+
+    private boolean drop(Spool.Item item) {
         spool.remove(item);
         return true;
     }
 
-    private boolean isKnown(Ticket.Ref ref) {
-        return taken.contains(ref) || held.containsKey(ref);
+    private Held admit(Spool.Item item, Delivery.Told told, boolean isSaved) {
+        var one = new Held(item, told.ref(), isSaved);
+        room.charge(item.bank(), item.weight());
+        held.put(item.ref(), one);
+        byShown.computeIfAbsent(one.shown, _ -> LinkedHashSet.newLinkedHashSet(1))
+                .add(one);
+        tray.add(item.ref(), told, () -> acknowledged(one.shown));
+        return one;
     }
 
-    /// @throws MalformedException unless it is what a gateway sends
-    void arrived(Line line, Note.Notice notice) {
-        int from = line.bank();
-        Ticket.Ref ref = notice.ref(from);
-        if (!isKnown(ref) && !room.isFull(from)) {
-            var item = new Spool.Item(Spool.Side.FROM, from, ref, loop.wallMillis(), Note.encode(notice).length);
-            if (admit(item, notice)) unsaved.put(ref, item);
+    private void acknowledged(Ticket.Ref shown) {
+        for (Held copy : List.copyOf(byShown.getOrDefault(shown, Set.of()))) {
+            end(copy);
+            post.tell(copy.item.bank(), noted(copy.item.ref(), Reach.TAKEN));
         }
-        Spool.Item due = unsaved.get(ref);
-        if (due != null && saving.add(ref)) save(due, notice, line);
-        acknowledge(ref, line);
+        taken.add(shown);
+        if (taken.size() > TAKEN_KEPT) taken.removeFirst();
     }
 
-    private void save(Spool.Item item, Note.Notice notice, Line line) {
-        var _ = spool.put(item, Note.encode(notice))
-                .thenAccept(isSaved -> loop.post(() -> {
-                    saving.remove(item.ref());
-                    if (isSaved) unsaved.remove(item.ref());
-                    acknowledge(item.ref(), line);
-                }));
+    private void end(Held one) {
+        held.remove(one.item.ref());
+        byShown.computeIfPresent(one.shown, (_, all) -> all.remove(one) && all.isEmpty() ? null : all);
+        tray.withdrawNotice(one.item.ref());
+        room.charge(one.item.bank(), -one.item.weight());
+        spool.remove(one.item);
     }
 
-    private void acknowledge(Ticket.Ref ref, Line line) {
-        Courier.Reach reach = taken.contains(ref) ? Courier.Reach.TAKEN : held.get(ref);
-        if (reach == null || (reach == Courier.Reach.IN_INBOX && unsaved.containsKey(ref))) return;
-        line.reply(Note.encode(new Note.Noted(ref, reach)));
+    private static byte[] noted(Ticket.Ref ref, Reach reach) {
+        return Note.encode(new Note.Noted(ref, reach));
     }
 
-    /// False while the feed lacks its credit.
-    private boolean admit(Spool.Item item, Note.Notice notice) {
-        int from = item.bank();
-        Ticket.Ref ref = item.ref();
-        Delivery.Told told;
-        try {
-            told = read(from, ref, notice);
-        } catch (Invalid e) {
-            throw new MalformedException(e.explanation());
-        }
-        if (told == null) return false;
-        int weight = notice.xml().size() + Room.OVERHEAD_BYTES;
-        room.charge(from, weight);
-        held.put(ref, Courier.Reach.IN_INBOX);
-        tray.add(ref, told, () -> reached(from, ref, Courier.Reach.HANDED_OUT), () -> {
-            room.charge(from, -weight);
-            reached(from, ref, Courier.Reach.TAKEN);
-            held.remove(ref);
-            unsaved.remove(ref);
-            spool.remove(item);
-            taken.add(ref);
-            if (taken.size() > TAKEN_KEPT) taken.removeFirst();
-        });
-        return true;
-    }
-
-    private void reached(int from, Ticket.Ref ref, Courier.Reach reach) {
-        if (held.put(ref, reach) != reach) post.tell(from, Note.encode(new Note.Noted(ref, reach)));
-    }
-
-    private Delivery.@Nullable Told read(int from, Ticket.Ref ref, Note.Notice notice) {
+    private @Nullable Fate creditOf(int from, Note.Notice notice) {
         Note.Paid paid = notice.paid();
-        Fate credit = paid == null
-                ? null
-                : credits.fatesOf(paid.id()).stream()
-                        .filter(fate -> fate.payer() == from && fate.isCredit())
-                        .findFirst()
-                        .orElse(null);
-        if (paid != null && credit == null) return null;
+        if (paid == null) return null;
+        return credits.fatesOf(paid.id()).stream()
+                .filter(fate -> fate.payer() == from && fate.isCredit())
+                .findFirst()
+                .filter(_ -> credits.hasCaughtUp())
+                .orElse(null);
+    }
+
+    private Delivery.Told read(int from, Ticket.Ref ref, Note.Notice notice, @Nullable Fate credit) {
+        Note.Paid paid = notice.paid();
         Posted posted = Posted.ofLetter(notice.xml());
         Kind kind = posted.kind();
         if (paid == null || credit == null) {

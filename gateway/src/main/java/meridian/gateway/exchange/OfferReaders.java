@@ -8,7 +8,6 @@ import java.util.function.BiConsumer;
 import meridian.client.post.Line;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.Loop;
-import meridian.protocol.wire.MalformedException;
 
 /// Reads offers into [Case]s, which is the largest part of a payee's work. Where several have come in one turn of the
 /// loop, other threads do it. It belongs to the exchange's loop.
@@ -26,13 +25,15 @@ final class OfferReaders {
     private final Genesis genesis;
     private final Loop loop;
     private final Executor helpers;
+    private final Unreadable unreadable;
     private final BiConsumer<Line, Case> taker;
     private final List<Unread> unread = new ArrayList<>();
     private long arrived;
     private int tasks;
 
     /// @param taker gets each sound one on the loop, in any order
-    OfferReaders(Genesis genesis, Loop loop, Executor helpers, BiConsumer<Line, Case> taker) {
+    OfferReaders(Genesis genesis, Loop loop, Executor helpers, Unreadable unreadable, BiConsumer<Line, Case> taker) {
+        this.unreadable = unreadable;
         this.genesis = genesis;
         this.loop = loop;
         this.helpers = helpers;
@@ -64,8 +65,8 @@ final class OfferReaders {
         for (Unread each : offers) {
             try {
                 sound.add(new Read(each.line, Case.of(each.line.bank(), each.offer, genesis, each.number)));
-            } catch (MalformedException _) {
-                // Its sender takes that for silence.
+            } catch (RuntimeException e) {
+                loop.post(() -> unreadable.report(each.line.bank(), e));
             }
         }
         return sound;

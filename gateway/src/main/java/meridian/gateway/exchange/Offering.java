@@ -113,7 +113,9 @@ record Offering(
             if (joined != null) return joined;
             if (release == null) return Offers.nothing(Obstacle.TOO_MANY_OFFERS);
             if (!isShownFirst) {
-                post.wake(terms.payee(), deadlineMs);
+                post.wake(
+                        terms.payee(),
+                        loop.wallMillis() + deadlineMs - gateway.agents().timeMillis());
                 if (!courier.hasRoomForPaid(terms.payee())) return Offers.nothing(Obstacle.TOO_MANY_MESSAGES);
             }
             return offers.make(terms, deadlineMs, offer);

@@ -1,13 +1,16 @@
 package meridian.gateway.exchange;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +35,9 @@ final class Offers {
 
     /// After the deadline, for the gateway that made an offer to cancel it with the true reason.
     private static final long GRACE_MS = 2_000;
+
+    /// A verdict can be lost with its line, and a payee drops what it has no room for. It answers each copy anew.
+    private static final long REPEAT_NANOS = 1_500_000_000;
 
     /// A verdict, or why there is none.
     sealed interface Heard {
@@ -60,6 +66,7 @@ final class Offers {
     private final NavigableSet<Open> byEnd =
             new TreeSet<>(Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number));
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
+    private final SequencedMap<Ticket.Ref, Long> sentNanos = new LinkedHashMap<>();
     private long opened;
 
     Offers(Gateway gateway, Loop loop, Post post) {
@@ -104,6 +111,7 @@ final class Offers {
         open.put(terms.ref, made);
         byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
         byEnd.add(made);
+        sentNanos.put(terms.ref, loop.nanoTime());
         return heard;
     }
 
@@ -114,6 +122,8 @@ final class Offers {
     void answered(Line from, SignedVerdict verdict) {
         Open offer = open.get(verdict.word().ref());
         if (offer == null || offer.terms.payee != from.bank() || !isSignedBy(from.bank(), verdict)) return;
+        // An acceptance that has lapsed on its way would only use up the id.
+        if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
         post.answered(offer.letter, from);
         close(offer, new Heard.Said(verdict));
     }
@@ -126,6 +136,11 @@ final class Offers {
     void tick() {
         while (!byEnd.isEmpty() && isOver(byEnd.first()))
             close(byEnd.first(), new Heard.Nothing(Obstacle.PAYEE_SILENT));
+        while (!sentNanos.isEmpty() && loop.nanoTime() - sentNanos.firstEntry().getValue() >= REPEAT_NANOS) {
+            Open unanswered = requireNonNull(open.get(sentNanos.firstEntry().getKey()));
+            sentNanos.putLast(unanswered.terms.ref, loop.nanoTime());
+            post.repeat(unanswered.terms.payee, unanswered.letter);
+        }
     }
 
     /// Ledger time may stand still, and giving up is always safe.
@@ -157,6 +172,7 @@ final class Offers {
         open.remove(offer.terms.ref);
         byId.computeIfPresent(offer.terms.id, (_, all) -> all.remove(offer.terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
+        sentNanos.remove(offer.terms.ref);
         post.withdraw(offer.terms.payee, offer.letter);
         List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
     }

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import meridian.client.UnavailableException;
 import meridian.client.store.RocksLogs;
+import meridian.client.store.RocksOwner;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ import org.rocksdb.WriteOptions;
 
 /// The [FateStore] in a gateway's data folder. It has no log, since RocksDB could replay a later position over entries
 /// that it has lost.
-final class RocksFates implements FateStore, AutoCloseable {
+final class RocksFates implements FateStore {
     private static final byte[] POSITION = {0};
     private static final long WRITE_BUFFER_BYTES = 4 << 20;
     private static final int FILTER_BITS_PER_KEY = 10;
@@ -129,6 +130,31 @@ final class RocksFates implements FateStore, AutoCloseable {
     }
 
     @Override
+    public void rewind(Position position) {
+        var _ = access(open -> {
+            try (RocksIterator rows = open.newIterator()) {
+                for (rows.seekToFirst(); rows.isValid(); rows.next()) rewind(open, rows, position.height());
+                rows.status();
+            }
+            return position;
+        });
+        write(Map.of(), List.of(), position);
+    }
+
+    private void rewind(RocksDB open, RocksIterator row, long height) throws RocksDBException {
+        byte[] key = row.key();
+        // The position and the owner have shorter keys.
+        if (key.length < 2 * Long.BYTES) return;
+        List<Fate> all = Reader.decode(
+                row.value(),
+                in -> key.length == 2 * Long.BYTES ? in.list(in.remaining(), Fate::read) : List.of(Fate.read(in)));
+        List<Fate> kept = all.stream().filter(fate -> fate.height() < height).toList();
+        if (kept.isEmpty()) open.delete(unlogged, key);
+        else if (kept.size() < all.size())
+            open.put(unlogged, key, new Writer().list(kept).toBytes());
+    }
+
+    @Override
     public void clear() {
         if (db != null) db.close();
         db = null;
@@ -157,7 +183,10 @@ final class RocksFates implements FateStore, AutoCloseable {
     private <T> T access(Access<T> access) {
         if (damage == null) {
             try {
-                if (db == null) db = RocksDB.open(options, RocksLogs.checked(folder));
+                if (db == null) {
+                    db = RocksDB.open(options, RocksLogs.checked(folder));
+                    RocksOwner.require(db, folder);
+                }
                 return access.on(db);
             } catch (RocksDBException e) {
                 damage = e;

@@ -2,24 +2,31 @@ package meridian.gateway.exchange;
 
 import java.util.HashMap;
 import java.util.Map;
+import meridian.client.core.Gateway;
+import meridian.protocol.flow.SharedRoom;
 
-/// Bounds the memory that messages take, for each other bank and in all.
+/// What each other bank's messages take of a [SharedRoom]. Half of it is assured to the banks in equal parts, and no
+/// bank gets over a quarter. So those that hold the most are refused first, and nothing that is held gives way.
 final class Room {
     /// About what a message's objects take beside its bytes.
     static final int OVERHEAD_BYTES = 2048;
 
-    private final long ofABank;
-    private final long inAll;
+    /// A few ordinary messages.
+    private static final int LEAST_ASSURED_BYTES = 16 << 10;
+
+    private final Gateway gateway;
+    private final long half;
     private final Map<Integer, Long> bytesByBank = new HashMap<>();
     private long bytes;
 
-    Room(long ofABank, long inAll) {
-        this.ofABank = ofABank;
-        this.inAll = inAll;
+    Room(Gateway gateway, long inAll) {
+        this.gateway = gateway;
+        half = inAll / 2;
     }
 
-    boolean isFull(int bank) {
-        return bytes >= inAll || bytesByBank.getOrDefault(bank, 0L) >= ofABank;
+    boolean admits(int bank, int weight) {
+        long assured = Math.clamp(half / gateway.roster().banks().size(), LEAST_ASSURED_BYTES, half / 2);
+        return new SharedRoom(half, assured).admits(weight, bytesByBank.getOrDefault(bank, 0L), bytes);
     }
 
     /// A negative weight gives room back.

@@ -1,6 +1,5 @@
 package meridian.gateway.exchange;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +7,6 @@ import org.jspecify.annotations.Nullable;
 /// Keeps the messages that need no verdict through a restart, at both gateways, until a bank's system has taken them.
 /// The ledger has at most their hashes, so nothing else could bring them back.
 public interface Spool {
-    /// It outlasts a long weekend.
-    Duration LIFE = Duration.ofDays(7);
-
     /// Whether a message goes to the other bank or comes from it.
     enum Side {
         /// It moves nothing.
@@ -22,10 +18,13 @@ public interface Spool {
 
     /// One message, less its bytes.
     record Item(Side side, int bank, Ticket.Ref ref, long madeMs, int bytes) {
-        boolean hasExpired(long nowMs) {
-            return nowMs - madeMs > LIFE.toMillis();
+        int weight() {
+            return bytes + Room.OVERHEAD_BYTES;
         }
     }
+
+    /// The place in the feed below which the bank's system has acknowledged every credit.
+    record Mark(long height, int index, int restarts) {}
 
     /// The oldest comes first.
     List<Item> items(Side side);
@@ -33,9 +32,19 @@ public interface Spool {
     /// Completes on any thread, with whether it would now survive a power cut.
     CompletableFuture<Boolean> put(Item item, byte[] letter);
 
-    /// Null if it cannot be read just now.
+    /// Null if it cannot be read just now, and empty if it is gone.
     byte @Nullable [] read(Item item);
 
     /// It follows any [#put] of that item. A crash may undo it.
     void remove(Item item);
+
+    /// For the operator's metrics.
+    void countRunOut(Side side);
+
+    /// Null if none can be read.
+    @Nullable
+    Mark mark();
+
+    /// Completes like [#put].
+    CompletableFuture<Boolean> putMark(Mark mark);
 }

@@ -4,28 +4,33 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import meridian.protocol.port.Loop;
 
 /// What waits for the bank's system, and the polls that wait for it. An answer to a poll can be lost, so an offer is
-/// handed
-/// out again until it has a verdict, and anything else a few times unless its page is acknowledged. It belongs to the
-/// exchange's loop.
+/// handed out again until it has a verdict, and anything else until its page is acknowledged. Whoever adds bounds what
+/// it adds. It belongs to the exchange's loop.
 public final class Tray {
     /// Each page costs a call, and its verdicts another, so what arrives gathers for this long after one.
     private static final long GATHERING_NANOS = 5_000_000;
 
-    private static final long OFFER_PAUSE_NANOS = 1_000_000_000;
-    private static final List<Duration> OUTCOME_PAUSES =
-            List.of(Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofSeconds(60));
-    private static final int MAX_OUTCOMES = 50_000;
-    private static final int MAX_PAGE_BYTES = 1 << 20;
+    private static final Duration OFFER_PAUSE = Duration.ofSeconds(1);
+
+    /// The last one repeats.
+    private static final List<Duration> PAUSES =
+            List.of(Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofSeconds(30));
+
+    private static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MAX_POLLS = 256;
     private static final int PAGES_KEPT = 1024;
 
@@ -34,67 +39,63 @@ public final class Tray {
     /// @param ack says in a later poll that this one has arrived
     public record Page(List<Delivery> messages, long ack) {}
 
-    private static final class Slot {
-        final Ticket.Ref ref;
+    /// In their order on a page.
+    private enum Pile {
+        OFFERS,
+        NOTICES,
+        OUTCOMES
+    }
+
+    private record Key(Pile pile, Ticket.Ref ref) {}
+
+    /// A page takes from these in turn, so neither a flood nor what is never acknowledged keeps anything else out.
+    private record Lane(Pile pile, int sender, boolean repeats) {}
+
+    private final class Slot {
+        final Key key;
+        final int sender;
         final Delivery delivery;
-        final long number;
-        final Runnable onHandedOut;
-        final Runnable onGone;
+        final long number = added++;
+        /// Runs when an offer is handed out, or anything else is acknowledged.
+        final Runnable listener;
+
         long dueNanos;
         int handings;
+        /// How many polls had come when it was last handed out.
+        long pollsBefore;
 
-        Slot(Ticket.Ref ref, Delivery delivery, long number, Runnable onHandedOut, Runnable onGone) {
-            this.ref = ref;
+        Slot(Key key, int sender, Delivery delivery, Runnable listener) {
+            this.key = key;
+            this.sender = sender;
             this.delivery = delivery;
-            this.number = number;
-            this.onHandedOut = onHandedOut;
-            this.onGone = onGone;
+            this.listener = listener;
+        }
+
+        Lane lane() {
+            return new Lane(key.pile, sender, handings > 0);
+        }
+
+        int bytes() {
+            return switch (delivery) {
+                case Delivery.Offered offer -> offer.xml().size();
+                case Delivery.Told notice -> notice.xml().size();
+                case Delivery.Ended _ -> 0;
+            };
         }
     }
 
-    /// The slots of one kind, by age and by when they are next to be handed out.
-    private final class Pile {
-        final SequencedMap<Ticket.Ref, Slot> byRef = new LinkedHashMap<>();
-        final NavigableSet<Slot> byDue = new TreeSet<>(
-                Comparator.<Slot>comparingLong(slot -> slot.dueNanos).thenComparingLong(slot -> slot.number));
-
-        void add(Ticket.Ref ref, Delivery delivery, Runnable onHandedOut, Runnable onGone) {
-            remove(ref);
-            var slot = new Slot(ref, delivery, added++, onHandedOut, onGone);
-            slot.dueNanos = now();
-            byRef.put(ref, slot);
-            byDue.add(slot);
-            planServing();
-        }
-
-        void remove(Ticket.Ref ref) {
-            Slot slot = byRef.remove(ref);
-            if (slot == null) return;
-            byDue.remove(slot);
-            slot.onGone.run();
-        }
-
-        boolean hasDue() {
-            return !byDue.isEmpty() && byDue.first().dueNanos <= now();
-        }
-
-        void postpone(Slot slot, long nanos) {
-            byDue.remove(slot);
-            slot.dueNanos = now() + nanos;
-            byDue.add(slot);
-        }
-    }
-
-    private record Poll(int limit, long endNanos, CompletableFuture<Page> answer) {}
+    private record Poll(long number, int limit, long endNanos, CompletableFuture<Page> answer) {}
 
     private final Loop loop;
     private final long originNanos;
-    private final Pile offers = new Pile();
-    private final Pile outcomes = new Pile();
-    private final Pile notices = new Pile();
+    private final Map<Key, Slot> slots = new HashMap<>();
+    private final SequencedMap<Lane, SequencedSet<Slot>> due = new LinkedHashMap<>();
+    private final NavigableSet<Slot> resting =
+            new TreeSet<>(Comparator.<Slot>comparingLong(slot -> slot.dueNanos).thenComparingLong(slot -> slot.number));
     private final ArrayDeque<Poll> polls = new ArrayDeque<>();
-    private final SequencedMap<Long, List<Slot>> pages = new LinkedHashMap<>();
+    private final SequencedMap<Long, List<Key>> pages = new LinkedHashMap<>();
     private long added;
+    private long polled;
     private long nextAck;
     private long nextPageNanos;
     private boolean isServingPlanned;
@@ -107,37 +108,36 @@ public final class Tray {
     }
 
     void add(Delivery.Offered offer, Runnable onHandedOut) {
-        offers.add(offer.ticket().ref(), offer, onHandedOut, () -> {});
+        add(new Slot(new Key(Pile.OFFERS, offer.ticket().ref()), offer.ticket().payer(), offer, onHandedOut));
     }
 
-    void add(Ticket.Ref ref, Delivery.Told notice, Runnable onHandedOut, Runnable onTaken) {
-        notices.add(ref, notice, onHandedOut, onTaken);
+    void add(Ticket.Ref ref, Delivery.Told notice, Runnable onTaken) {
+        add(new Slot(new Key(Pile.NOTICES, ref), notice.from(), notice, onTaken));
+    }
+
+    /// False if that outcome is here already.
+    boolean add(Delivery.Ended outcome, Runnable onTaken) {
+        var key = new Key(Pile.OUTCOMES, outcome.fate().ref());
+        if (slots.containsKey(key)) return false;
+        add(new Slot(key, outcome.fate().payer(), outcome, onTaken));
+        return true;
     }
 
     void withdraw(Ticket.Ref offer) {
-        offers.remove(offer);
+        remove(new Key(Pile.OFFERS, offer));
     }
 
-    void add(Delivery.Ended outcome) {
-        outcomes.add(outcome.fate().ref(), outcome, () -> {}, () -> {});
-        if (outcomes.byRef.size() > MAX_OUTCOMES)
-            outcomes.remove(outcomes.byRef.firstEntry().getKey());
-    }
-
-    /// Of the oldest credit that is still here, since they come in the ledger's order.
-    long lowestCreditHeight() {
-        for (Slot slot : outcomes.byRef.values()) {
-            if (slot.delivery instanceof Delivery.Ended(Fate fate, var _) && fate.isCredit()) return fate.height();
-        }
-        return Long.MAX_VALUE;
+    void withdrawNotice(Ticket.Ref notice) {
+        remove(new Key(Pile.NOTICES, notice));
     }
 
     CompletableFuture<Page> poll(long ack, int limit, Duration timeout) {
-        for (Slot slot : Objects.requireNonNullElse(pages.remove(ack), List.<Slot>of())) {
-            Pile pile = slot.delivery instanceof Delivery.Told ? notices : outcomes;
-            if (slot.equals(pile.byRef.get(slot.ref))) pile.remove(slot.ref);
+        for (Key key : Objects.requireNonNullElse(pages.remove(ack), List.<Key>of())) {
+            Slot taken = slots.get(key);
+            remove(key);
+            if (taken != null) taken.listener.run();
         }
-        var poll = new Poll(limit, now() + timeout.toNanos(), new CompletableFuture<>());
+        var poll = new Poll(++polled, limit, now() + timeout.toNanos(), new CompletableFuture<>());
         polls.add(poll);
         if (nextPageNanos <= now()) serve();
         else if (hasDue()) planServing();
@@ -153,8 +153,26 @@ public final class Tray {
         }
     }
 
+    private void add(Slot slot) {
+        remove(slot.key);
+        slots.put(slot.key, slot);
+        queue(slot);
+        planServing();
+    }
+
+    private void queue(Slot slot) {
+        due.computeIfAbsent(slot.lane(), _ -> new LinkedHashSet<>()).add(slot);
+    }
+
+    private void remove(Key key) {
+        Slot slot = slots.remove(key);
+        if (slot == null || resting.remove(slot)) return;
+        due.computeIfPresent(slot.lane(), (_, lane) -> lane.remove(slot) && lane.isEmpty() ? null : lane);
+    }
+
     private boolean hasDue() {
-        return offers.hasDue() || notices.hasDue() || outcomes.hasDue();
+        while (!resting.isEmpty() && resting.first().dueNanos <= now()) queue(resting.removeFirst());
+        return !due.isEmpty();
     }
 
     private void planServing() {
@@ -175,34 +193,36 @@ public final class Tray {
     }
 
     private void answer(Poll poll) {
-        var messages = new ArrayList<Delivery>();
-        for (int bytes = 0; offers.hasDue() && messages.size() < poll.limit && bytes < MAX_PAGE_BYTES; ) {
-            Slot slot = offers.byDue.first();
-            offers.postpone(slot, OFFER_PAUSE_NANOS);
-            slot.onHandedOut.run();
-            messages.add(slot.delivery);
-            if (slot.delivery instanceof Delivery.Offered offer)
-                bytes += offer.xml().size();
-        }
         var handed = new ArrayList<Slot>();
-        for (Pile pile : List.of(notices, outcomes)) {
-            for (int bytes = 0; pile.hasDue() && messages.size() < poll.limit && bytes < MAX_PAGE_BYTES; ) {
-                Slot slot = pile.byDue.first();
-                slot.onHandedOut.run();
-                if (slot.handings < OUTCOME_PAUSES.size())
-                    pile.postpone(slot, OUTCOME_PAUSES.get(slot.handings++).toNanos());
-                else pile.remove(slot.ref);
-                messages.add(slot.delivery);
-                handed.add(slot);
-                if (slot.delivery instanceof Delivery.Told notice)
-                    bytes += notice.xml().size();
-            }
+        for (int bytes = 0; hasDue() && handed.size() < poll.limit && bytes < MAX_PAGE_BYTES; ) {
+            Map.Entry<Lane, SequencedSet<Slot>> lane = due.pollFirstEntry();
+            handed.add(lane.getValue().removeFirst());
+            if (!lane.getValue().isEmpty()) due.put(lane.getKey(), lane.getValue());
+            bytes += handed.getLast().bytes();
         }
-        nextPageNanos = now() + (messages.isEmpty() || hasDue() ? 0 : GATHERING_NANOS);
+        handed.sort(Comparator.comparing(slot -> slot.key.pile));
+        var owed = new ArrayList<Key>();
+        for (Slot slot : handed) {
+            if (slot.key.pile == Pile.OFFERS) slot.listener.run();
+            else owed.add(slot.key);
+            // A poll that has waited through a whole pause may be a dead one, and must not cost another.
+            if (poll.number > slot.pollsBefore) rest(slot);
+            else queue(slot);
+        }
+        nextPageNanos = now() + (handed.isEmpty() || hasDue() ? 0 : GATHERING_NANOS);
         long ack = nextAck++;
-        if (!handed.isEmpty()) pages.put(ack, handed);
+        if (!owed.isEmpty()) pages.put(ack, owed);
         if (pages.size() > PAGES_KEPT) pages.pollFirstEntry();
-        poll.answer.complete(new Page(messages, ack));
+        poll.answer.complete(new Page(handed.stream().map(slot -> slot.delivery).toList(), ack));
+    }
+
+    private void rest(Slot slot) {
+        Duration pause =
+                slot.key.pile == Pile.OFFERS ? OFFER_PAUSE : PAUSES.get(Math.min(slot.handings, PAUSES.size() - 1));
+        slot.handings++;
+        slot.pollsBefore = polled;
+        slot.dueNanos = now() + pause.toNanos();
+        resting.add(slot);
     }
 
     private long now() {

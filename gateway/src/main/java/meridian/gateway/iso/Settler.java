@@ -39,6 +39,11 @@ public record Settler(
         Executor executor) {
     private static final String UNDER_WAY = Obstacle.UNDER_WAY.label();
 
+    /// One serves one request. Its decisions rest on what it reads, so it signs nothing after a restart ceremony.
+    public Settler {
+        gateway = gateway.untilRestart();
+    }
+
     /// By what a gateway has proven so far.
     public static Payers payersAt(Gateway gateway) {
         var view = gateway.agents();

@@ -1,6 +1,7 @@
 package meridian.gateway.exchange;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.junit.jupiter.api.Test;
 class TrayTest {
     private static final Ticket TICKET =
             new Ticket(0, new UUID(1, 2), new Ticket.Ref(3, 4), 0, Reference.NONE, new Bytes(new byte[0]));
+
+    private static final Delivery.Ended CREDIT = Delivery.Ended.of(
+            new Fate(0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), 1, true, 7, 0));
 
     private long nanos;
     private final Tray tray = new Tray(
@@ -59,16 +63,40 @@ class TrayTest {
     }
 
     @Test
-    void aCreditComesAgainAndIsOwedAcrossARestartUntilItIsAcknowledged() {
-        var credit = Delivery.Ended.of(
-                new Fate(0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), 1, true, 7, 0));
-        tray.add(credit);
-        assertEquals(List.of(credit), pollAfter(0, 0).messages());
-        Tray.Page again = pollAfter(3, 0);
-        assertEquals(List.of(credit), again.messages());
-        assertEquals(7, tray.lowestCreditHeight());
+    void aCreditComesAgainUntilItIsAcknowledged() {
+        assertTrue(tray.add(CREDIT, () -> {}));
+        for (int i = 0; i < 100; i++)
+            assertEquals(List.of(CREDIT), pollAfter(30, 0).messages());
 
-        assertEquals(List.of(), pollAfter(100, again.ack()).messages());
-        assertEquals(Long.MAX_VALUE, tray.lowestCreditHeight());
+        assertEquals(List.of(), pollAfter(100, pollAfter(30, 0).ack()).messages());
+    }
+
+    @Test
+    void aPageTakesFromSendersAndKindsInTurn() {
+        for (int i = 0; i < 100; i++) tray.add(offerOf(1, i), () -> {});
+        Delivery.Offered quiet = offerOf(2, 0);
+        tray.add(quiet, () -> {});
+        assertTrue(tray.add(CREDIT, () -> {}));
+
+        List<Delivery> page = pollAfter(0, 0).messages();
+        assertEquals(List.of(quiet, CREDIT), List.of(page.get(1), page.getLast()));
+    }
+
+    @Test
+    void deadPollsCostAMessageOnePauseInAll() {
+        for (int i = 0; i < 8; i++) {
+            var _ = tray.poll(0, 10, Duration.ofMinutes(5));
+        }
+        Delivery.Offered offer = offerOf(1, 0);
+        tray.add(offer, () -> {});
+        nanos += Duration.ofSeconds(1).toNanos();
+        tray.tick();
+
+        assertEquals(List.of(offer), pollAfter(0, 0).messages());
+    }
+
+    private static Delivery.Offered offerOf(int payer, int number) {
+        var ticket = new Ticket(payer, TICKET.id(), new Ticket.Ref(payer, number), 0, Reference.NONE, TICKET.voucher());
+        return new Delivery.Offered(ticket, 1, null, "", new Bytes(new byte[1]));
     }
 }

@@ -45,7 +45,7 @@ public final class PostOffice implements Part {
     public enum Duty {
         /// A watcher, or a node that is behind or strained.
         NONE(0),
-        /// Gateways turn to members only while no standby answers.
+        /// Gateways turn to members only for what no standby carries.
         MEMBER(32 << 20),
         STANDBY(128 << 20);
 

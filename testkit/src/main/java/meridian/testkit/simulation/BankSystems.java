@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +24,7 @@ import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.FateStore;
+import meridian.gateway.exchange.Lives;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.ByBank;
@@ -67,7 +67,48 @@ public final class BankSystems {
 
     private static final int PAYEE = 20;
 
-    private record Life(Gateway core, Exchange exchange, Loop loop, SaltKeys keys) {
+    /// One process of a gateway.
+    private final class Life implements Lives.Ground {
+        final Gateway core;
+        final Loop loop;
+        final SaltKeys keys;
+        final SimSpool spool;
+        final Lives exchanges;
+
+        Life(SimGateway gateway) {
+            core = gateway.core();
+            loop = gateway.loop("messages");
+            keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
+            spool = gateway.spool();
+            spool.fates.newProcess();
+            exchanges = new Lives(core, this);
+            exchanges.awaitKnock();
+        }
+
+        Exchange exchange() {
+            return exchanges.exchange();
+        }
+
+        @Override
+        public Exchange exchange(Gateway view, Loop share, FateStore store) {
+            return new Exchange(view, share, loop::post, dice.fork(), store, spool, keys, () -> translator(core, loop));
+        }
+
+        @Override
+        public Loop thread() {
+            return loop;
+        }
+
+        @Override
+        public FateStore store() {
+            return spool.fates;
+        }
+
+        @Override
+        public void failed(RuntimeException cause) {
+            throw cause;
+        }
+
         Settler settler() {
             return new Settler(core, keys, 0, null, loop::nanoTime, loop::post);
         }
@@ -167,7 +208,7 @@ public final class BankSystems {
                 life -> {
                     var payments = translator(life.core, life.loop)
                             .translate(posted.document().messages());
-                    return life.exchange
+                    return life.exchange()
                             .pay(life.settler(), payments, posted.cuttings(), Await.DEFAULT, timeout)
                             .thenApply(settled -> Map.entry(
                                     settled.settlements().getFirst().answer(),
@@ -199,13 +240,14 @@ public final class BankSystems {
         restitution.sent(part, id, agreement.isKnownToBePaid(part.original()));
         call(
                 gateway,
-                life -> life.exchange.giveBack(
-                        life.settler(),
-                        translator(life.core, life.loop),
-                        returns,
-                        posted.cuttings(),
-                        Await.DEFAULT,
-                        timeout),
+                life -> life.exchange()
+                        .giveBack(
+                                life.settler(),
+                                translator(life.core, life.loop),
+                                returns,
+                                posted.cuttings(),
+                                Await.DEFAULT,
+                                timeout),
                 settled -> {
                     var _ = consortium
                             .checker()
@@ -231,7 +273,7 @@ public final class BankSystems {
         StatusRequest request = StatusRequest.allIn(message, "").getFirst();
         call(
                 gateway,
-                life -> life.exchange
+                life -> life.exchange()
                         .statusOf(life.settler(), translator(life.core, life.loop), request, timeout)
                         .thenApply(Pacs002.Entry::verdict)
                         .exceptionallyCompose(failure -> failure.getCause() instanceof UnavailableException
@@ -245,13 +287,18 @@ public final class BankSystems {
 
     /// Sends a camt.056.
     public void recall(SimGateway gateway, int payee, Consumer<Courier.Reach> then) {
+        recall(gateway, payee, "C", then);
+    }
+
+    /// The same, under this name. Its text names no bank, as if by a BIC whose row the directory can change.
+    public void recall(SimGateway gateway, int payee, String name, Consumer<Courier.Reach> then) {
         String camt056 =
-                "<FIToFIPmtCxlReq><Assgnmt><Id>C</Id><Assgne><Agt>%s</Agt></Assgne></Assgnmt><Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg></FIToFIPmtCxlReq>"
-                        .formatted(agent(payee));
+                "<FIToFIPmtCxlReq><Assgnmt><Id>%s</Id><Assgne><Agt><FinInstnId><BICFI>COBADEFF</BICFI></FinInstnId></Agt></Assgne></Assgnmt><Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg></FIToFIPmtCxlReq>"
+                        .formatted(name);
         var message = Investigation.of(Pacs008.readAndKeep(camt056.getBytes(UTF_8), null, 1));
         call(
                 gateway,
-                life -> life.exchange.deliver(payee, message, Duration.ofSeconds(1)),
+                life -> life.exchange().deliver(payee, message, Duration.ofSeconds(1)),
                 sent -> then.accept(sent.reach()));
     }
 
@@ -261,12 +308,20 @@ public final class BankSystems {
     }
 
     /// As a process does that starts, and finds that its bank has used messages.
-    void resume(SimGateway gateway) {
-        call(gateway, CompletableFuture::completedFuture, _ -> {});
+    public void resume(SimGateway gateway) {
+        call(gateway, life -> completedFuture(life.exchange()), _ -> {});
+    }
+
+    /// As one does whose bank has not: it only hears a knock.
+    public void standBy(SimGateway gateway) {
+        if (!gateway.isUp() || gateway.isPaused()) return;
+        gateway.process().run(() -> {
+            var _ = lifeOf(gateway);
+        });
     }
 
     public void poll(SimGateway gateway, long ack, Duration timeout, Consumer<Tray.Page> then) {
-        call(gateway, life -> life.exchange.poll(ack, 100, timeout), page -> {
+        call(gateway, life -> life.exchange().poll(ack, 100, timeout), page -> {
             for (Delivery message : page.messages()) {
                 if (message instanceof Delivery.Ended ended) heard(ended.fate());
             }
@@ -299,14 +354,14 @@ public final class BankSystems {
                 .others()
                 .getFirst()
                 .element());
-        call(gateway, life -> life.exchange.judge(verdicts, Duration.ofSeconds(2)), then);
+        call(gateway, life -> life.exchange().judge(verdicts, Duration.ofSeconds(2)), then);
     }
 
     /// Gives `then` the outcome only if there is one.
     public void ask(SimGateway gateway, Ticket ticket, Consumer<Fate> then) {
         call(
                 gateway,
-                life -> life.exchange.outcomeOf(ticket),
+                life -> life.exchange().outcomeOf(ticket),
                 found -> found.map(Delivery.Ended::fate).ifPresent(fate -> {
                     heard(fate);
                     then.accept(fate);
@@ -324,13 +379,20 @@ public final class BankSystems {
     private <T> void call(SimGateway gateway, Function<Life, CompletableFuture<T>> request, Consumer<T> then) {
         if (!gateway.isUp() || gateway.isPaused() || gateway.core().agents().cutOver() == null) return;
         gateway.process().run(() -> {
+            Gateway before = gateway.core().untilRestart();
             // A step of its own, since a future would swallow a failed check.
             var _ = request.apply(lifeOf(gateway))
                     .whenComplete((value, failure) -> consortium.after(Duration.ZERO, () -> {
+                        // Like the gateway's death, news of a restart leaves its open calls to be made again.
+                        if (failure != null && before.isOutdated() && isUnavailable(failure)) return;
                         if (failure != null) throw new AssertionError(gateway + " failed a message", failure);
                         then.accept(value);
                     }));
         });
+    }
+
+    private static boolean isUnavailable(Throwable failure) {
+        return failure instanceof UnavailableException || failure.getCause() instanceof UnavailableException;
     }
 
     private Life lifeOf(SimGateway gateway) {
@@ -339,23 +401,8 @@ public final class BankSystems {
             deposits.computeIfAbsent(core.post().signer().key(), _ -> SaltDeposit.idAt(core.post()));
         Life life = lives.get(gateway.name());
         if (life != null && life.core.equals(core)) return life;
-        Loop loop = gateway.loop("messages");
-        var keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
-        life = new Life(
-                core,
-                new Exchange(
-                        core,
-                        loop,
-                        loop::post,
-                        dice.fork(),
-                        new Fates(),
-                        gateway.spool(),
-                        keys,
-                        () -> translator(core, loop)),
-                loop,
-                keys);
+        life = new Life(gateway);
         lives.put(gateway.name(), life);
-        life.exchange.start();
         return life;
     }
 
@@ -368,42 +415,5 @@ public final class BankSystems {
                 Route.INSTANT_LIMIT,
                 loop.wallMillis(),
                 new ByBank(core.bank(), account, null));
-    }
-
-    /// It ends with its process, as a real one may.
-    private static final class Fates implements FateStore {
-        private final Map<UUID, List<Fate>> byId = new HashMap<>();
-        private final Set<FateStore.Named> byName = new LinkedHashSet<>();
-
-        @Override
-        public FateStore.Position position() {
-            return FateStore.Position.START;
-        }
-
-        @Override
-        public List<Fate> fatesOf(UUID id) {
-            return byId.getOrDefault(id, List.of());
-        }
-
-        @Override
-        public List<Fate> fatesNamed(long name) {
-            return byName.stream()
-                    .filter(each -> each.name() == name)
-                    .map(FateStore.Named::fate)
-                    .limit(MOST_OF_A_NAME)
-                    .toList();
-        }
-
-        @Override
-        public void write(Map<UUID, List<Fate>> fates, List<FateStore.Named> named, FateStore.Position position) {
-            byId.putAll(fates);
-            byName.addAll(named);
-        }
-
-        @Override
-        public void clear() {
-            byId.clear();
-            byName.clear();
-        }
     }
 }

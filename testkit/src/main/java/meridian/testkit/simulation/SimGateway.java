@@ -117,6 +117,7 @@ public final class SimGateway extends Host {
     public void takeDiskOf(SimGateway other) {
         kill();
         index = other.index;
+        spool = other.spool;
     }
 
     /// The early certificates on its disk, and the newest COMMIT certificate there.

@@ -1,5 +1,7 @@
 package meridian.testkit.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,12 +11,52 @@ import org.jspecify.annotations.Nullable;
 
 /// It outlives a process, and ends with its disk.
 public final class SimSpool implements Spool {
+    /// It lies on the same disk.
+    final SimFates fates = new SimFates();
+
     private final Map<Item, byte[]> letters = new LinkedHashMap<>();
     private boolean isFailing;
+    private int runOut;
+    private @Nullable Mark mark;
 
     /// Meanwhile it can neither write nor read a message.
     public void setFailing(boolean fails) {
         isFailing = fails;
+    }
+
+    /// Damages every message that has this text.
+    public void replace(String text, String damaged) {
+        letters.replaceAll((_, sound) ->
+                new String(sound, ISO_8859_1).replace(text, damaged).getBytes(ISO_8859_1));
+    }
+
+    /// How often the index of credits has been asked for an id.
+    public long lookUps() {
+        return fates.lookUps;
+    }
+
+    public int size() {
+        return letters.size();
+    }
+
+    public int runOut() {
+        return runOut;
+    }
+
+    @Override
+    public void countRunOut(Side side) {
+        runOut++;
+    }
+
+    @Override
+    public @Nullable Mark mark() {
+        return mark;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putMark(Mark next) {
+        if (!isFailing) mark = next;
+        return CompletableFuture.completedFuture(!isFailing);
     }
 
     @Override
@@ -30,7 +72,7 @@ public final class SimSpool implements Spool {
 
     @Override
     public byte @Nullable [] read(Item item) {
-        return isFailing ? null : letters.get(item);
+        return isFailing ? null : letters.getOrDefault(item, new byte[0]);
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,9 +29,15 @@ class MessageKindsApiTest extends FollowUpsOverHttp {
         assertEquals("202 pending", first.status() + " " + first.field("status"));
 
         assertEquals(List.of("B01", first.field("ref")), fields(next("B03", "camt.056", "C&amp;1"), "from", "ref"));
-        SmallLedger.await(
-                "its delivery",
-                () -> post("B01", "/v1/messages", recall).field("status").equals("delivered"));
+        assertEquals("pending", post("B01", "/v1/messages", recall).field("status"), "its page has no ack yet");
+        var ack = new AtomicLong();
+        SmallLedger.await("its delivery", () -> {
+            ack.set(ledger.asBank("B03", "/v1/inbox?ack=" + ack, null)
+                    .json()
+                    .path("ack")
+                    .asLong());
+            return post("B01", "/v1/messages", recall).field("status").equals("delivered");
+        });
         assertFalse(ledger.asBank("B02", "/v1/inbox?timeout_ms=0", null).text().contains("C&amp;1"));
     }
 

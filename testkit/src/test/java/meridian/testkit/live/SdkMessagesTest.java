@@ -3,6 +3,7 @@ package meridian.testkit.live;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -286,6 +287,9 @@ class SdkMessagesTest {
         cluster.run("message send B04 --timeout 1", recall).failedWith("pending");
         var sent = begin(() -> cluster.run("message send B04", recall).succeeded());
         assertEquals("B04", await(payee, each -> each.type().equals("camt.056")).from());
+        assertFalse(sent.isDone(), "its page has no ack yet");
+        for (long ack = 0; !sent.isDone(); )
+            ack = payee.inbox(ack, Duration.ofMillis(200)).ack();
         assertTrue(sent.get().contains("delivered"));
     }
 

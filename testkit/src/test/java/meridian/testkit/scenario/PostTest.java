@@ -64,7 +64,7 @@ class PostTest {
         var consortium = small(2).start();
         var senders = new TreeSet<String>();
         consortium.network().tap((machine, message) -> {
-            if (message instanceof PostMessage) senders.add(machine);
+            if (message instanceof PostMessage && !machine.startsWith("core")) senders.add(machine);
             if (message instanceof Carry carry)
                 assertFalse(new String(carry.parcel().array(), UTF_8).contains("Lovelace"));
         });
@@ -118,6 +118,47 @@ class PostTest {
         clerk(consortium, 0).send(1, SECRET);
 
         consortium.within(Duration.ofSeconds(3)).await("the letter", () -> payee.heard.contains("0: " + SECRET));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void membersRelayForOneBankThatReachesNoStandbyAndOnlyForAsLong(int cutOff) {
+        var consortium = small(2).start();
+        String gateway = consortium.bank(cutOff).gateway().name();
+        var cut = consortium
+                .network()
+                .drop(sent -> (sent.from().equals(gateway) && sent.to().startsWith("standby"))
+                        || (sent.to().equals(gateway) && sent.from().startsWith("standby")));
+        Clerk payer = clerk(consortium, 0);
+        var _ = clerk(consortium, 1);
+        payer.send(1, SECRET + "?");
+        consortium.within(Duration.ofSeconds(3)).await("a reply", () -> !payer.heard.isEmpty());
+
+        cut.end();
+        var carriers = new TreeSet<String>();
+        consortium.network().tap((machine, message) -> {
+            if (message instanceof Carry carry && carry.parcel().size() > SECRET.length() * 20)
+                carriers.add(machine.replaceAll("-.*", ""));
+        });
+        for (int i = 0; i < 100; i++) {
+            carriers.clear();
+            payer.send(1, SECRET.repeat(20) + "?");
+            consortium.runFor(Duration.ofMillis(100));
+        }
+        assertEquals(Set.of("gateway", "standby"), carriers);
+    }
+
+    @Test
+    void membersRelayIfEveryStandbyLies() {
+        var consortium = small(2).start();
+        Clerk payer = clerk(consortium, 0);
+        Clerk payee = clerk(consortium, 1);
+        payer.send(1, "first");
+        consortium.await("a line", () -> !payee.heard.isEmpty());
+        var _ = consortium.network().drop(sent -> sent.from().startsWith("standby") && sent.carries(Carry.class));
+        payer.send(1, SECRET + "?");
+
+        consortium.within(Duration.ofSeconds(2)).await("a reply", () -> !payer.heard.isEmpty());
     }
 
     @Test

@@ -277,7 +277,6 @@ class ReturnsTest {
     }
 
     @Test
-    @KnownBug("payee_silent")
     void aVerdictOutlivesTheLineThatItWasSentOn() {
         var _ = paid(1);
         var offer = new Offer(0, consortium.bank(0).newId());
@@ -291,8 +290,7 @@ class ReturnsTest {
         consortium.after(Duration.ofMillis(3500), outage::end);
         consortium.await("its status", () -> !statuses.isEmpty());
 
-        ExpectedFailure.promise(
-                () -> assertEquals(Verdict.PAID, statuses.getFirst().verdict()));
+        assertEquals(Verdict.PAID, statuses.getFirst().verdict());
     }
 
     private void restartBoth() {

@@ -1,0 +1,53 @@
+package meridian.client.post;
+
+import meridian.protocol.committee.Peer;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// The relay that one [Line] takes: the last that brought news. If that fails it tries the next standby, and then
+/// members and standbys in turn, since the other end may reach no standby that this one does.
+final class Way {
+    /// Members have better things to do, so after this the standbys get another try.
+    private static final long DETOUR_NANOS = 5_000_000_000L;
+
+    private final Loop loop;
+    private final Relays relays;
+    private Peer.Node relay;
+    private int standbyTurn;
+    private int memberTurn;
+    private boolean isMembersTurn;
+    private long directNanos;
+
+    /// @param turn spreads the lines over the relays
+    Way(Loop loop, Relays relays, Peer.Node first, int turn) {
+        this.loop = loop;
+        this.relays = relays;
+        relay = first;
+        standbyTurn = memberTurn = turn;
+        directNanos = loop.nanoTime();
+    }
+
+    Peer.Node relay() {
+        return relay;
+    }
+
+    void heardThrough(Peer.Node carrier) {
+        relay = carrier;
+        isMembersTurn = false;
+    }
+
+    /// @param hasFailed whether a frame is overdue
+    void review(boolean hasFailed) {
+        if (!relays.isDetour(relay)) directNanos = loop.nanoTime();
+        if (!hasFailed && relays.isLive(relay) && loop.nanoTime() - directNanos <= DETOUR_NANOS) return;
+        Peer.Node next = next();
+        if (relay.equals(next)) next = next();
+        if (next != null) relay = next;
+        isMembersTurn = !isMembersTurn && relays.pickMember(0) != null;
+        directNanos = loop.nanoTime();
+    }
+
+    private Peer.@Nullable Node next() {
+        return isMembersTurn ? relays.pickMember(memberTurn--) : relays.pick(++standbyTurn);
+    }
+}

@@ -1,0 +1,59 @@
+package meridian.gateway.exchange;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import meridian.client.core.Gateway;
+import meridian.gateway.exchange.Spool.Item;
+import meridian.gateway.exchange.Spool.Side;
+import meridian.protocol.port.Loop;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import org.jspecify.annotations.Nullable;
+
+/// The rules by which sender and receiver alike keep a message in their [Spool].
+record Custody(Gateway gateway, Loop loop, Spool spool) {
+    /// It outlasts a long weekend.
+    private static final Duration LIFE = Duration.ofDays(7);
+
+    private static final System.Logger LOG = System.getLogger(Custody.class.getName());
+
+    /// The ledger's clock stands still in an outage, so this gateway's own may lengthen a life. It never shortens one.
+    Item itemOf(Side side, int bank, Ticket.Ref ref, int bytes) {
+        return new Item(side, bank, ref, Math.max(gateway.agents().timeMillis(), loop.wallMillis()), bytes);
+    }
+
+    /// The message that these stored bytes are. Null, and logged, unless they have the item's hash.
+    Note.@Nullable Notice check(Item item, byte[] stored) {
+        int sender = item.side() == Side.FROM ? item.bank() : gateway.bank();
+        try {
+            if (Reader.decode(stored, Note.VARIANTS::read) instanceof Note.Notice notice
+                    && notice.ref(sender).equals(item.ref())) return notice;
+        } catch (MalformedException _) {
+            // That is damage too.
+        }
+        log(Level.ERROR, item, "is damaged on this disk, so it takes another gateway's copy or a resend");
+        return null;
+    }
+
+    /// Says whether its time is over, which it also tells the operator. The caller then ends it.
+    boolean runsOut(Item item) {
+        if (gateway.agents().timeMillis() - item.madeMs() <= LIFE.toMillis()) return false;
+        log(Level.ERROR, item, "has run out: nobody has acknowledged it in seven days");
+        spool.countRunOut(item.side());
+        return true;
+    }
+
+    void reportVoided(Item item) {
+        log(Level.WARNING, item, "is dropped, since a restart ceremony has voided its transfer");
+    }
+
+    private void log(Level level, Item item, String what) {
+        String own = Unreadable.nameOf(gateway, gateway.bank());
+        String other = Unreadable.nameOf(gateway, item.bank());
+        boolean isOwn = item.side() != Side.FROM;
+        LOG.log(
+                level,
+                "the message %s from %s to %s %s"
+                        .formatted(item.ref(), isOwn ? own : other, isOwn ? other : own, what));
+    }
+}

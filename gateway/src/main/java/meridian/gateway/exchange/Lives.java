@@ -1,0 +1,149 @@
+package meridian.gateway.exchange;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.protocol.message.PostMessage;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// Begins and ends one gateway's [Exchange]s. The first *life* begins when the bank uses messages, or for a while when
+/// another bank knocks. A failure ends a life, and so does news of a restart ceremony: nothing in its memory is used
+/// again, and the next life takes from the disk only what still holds. Any thread may call it.
+public final class Lives {
+    /// After a knock, so that no other bank or node can make this one pay for messages for good.
+    private static final Duration AWAKE = Duration.ofMinutes(10);
+
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(5);
+
+    /// What a life runs on.
+    public interface Ground {
+        Loop thread();
+
+        /// The life closes it before the next one asks.
+        FateStore store();
+
+        Exchange exchange(Gateway gateway, Loop loop, FateStore store);
+
+        void failed(RuntimeException cause);
+    }
+
+    private final Gateway gateway;
+    private final Ground ground;
+    private @Nullable Life life;
+    private boolean isClosed;
+    /// By the bank itself.
+    private boolean isUsed;
+
+    public Lives(Gateway gateway, Ground ground) {
+        this.gateway = gateway;
+        this.ground = ground;
+    }
+
+    /// Call it once at the start. It costs nothing until a knock comes.
+    public void awaitKnock() {
+        var isHeard = new AtomicBoolean();
+        gateway.post().deliverTo((_, message) -> {
+            if (message instanceof PostMessage.Knock && gateway.agents().cutOver() != null && !isHeard.getAndSet(true))
+                ground.thread().post(this::wake);
+        });
+    }
+
+    /// Call it only after the switch to version 3 of the rules.
+    public synchronized Exchange exchange() {
+        if (isClosed) throw new UnavailableException("the gateway has stopped");
+        isUsed = true;
+        return living().exchange;
+    }
+
+    /// Completes once the last life has saved what it has to.
+    public synchronized CompletableFuture<?> close() {
+        isClosed = true;
+        Life last = life;
+        return last == null
+                ? CompletableFuture.allOf()
+                : CompletableFuture.runAsync(last::end, last.thread::post).thenCompose(_ -> last.saved);
+    }
+
+    private Life living() {
+        if (life == null || life.hasEnded) {
+            life = new Life();
+            life.exchange.start();
+        }
+        return life;
+    }
+
+    private synchronized void wake() {
+        if (isClosed) return;
+        Life woken = living();
+        woken.after(AWAKE, woken::endUnlessNeeded);
+    }
+
+    /// One exchange's share of a thread.
+    private final class Life implements Loop {
+        final Gateway view = gateway.untilRestart();
+        final Loop thread = ground.thread();
+        final FateStore store = ground.store();
+        final Exchange exchange = ground.exchange(view, this, store);
+        volatile boolean hasEnded;
+        CompletableFuture<?> saved = CompletableFuture.allOf();
+
+        @Override
+        public void post(Runnable task) {
+            thread.post(() -> run(task));
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {
+            thread.after(delayNanos, () -> run(task));
+        }
+
+        @Override
+        public long nanoTime() {
+            return thread.nanoTime();
+        }
+
+        @Override
+        public long wallMillis() {
+            return thread.wallMillis();
+        }
+
+        private void run(Runnable task) {
+            if (hasEnded) return;
+            try {
+                if (view.isOutdated()) {
+                    end();
+                    wake();
+                } else {
+                    task.run();
+                }
+            } catch (RuntimeException e) {
+                ground.failed(e);
+                end();
+                thread.after(PAUSE_AFTER_FAILURE, Lives.this::wake);
+            }
+        }
+
+        void endUnlessNeeded() {
+            synchronized (Lives.this) {
+                if (isUsed) return;
+                if (exchange.hasErrands()) wake();
+                else end();
+            }
+        }
+
+        void end() {
+            synchronized (Lives.this) {
+                if (hasEnded) return;
+                hasEnded = true;
+                awaitKnock();
+                try (store) {
+                    saved = exchange.end();
+                    if (!isUsed) store.clear();
+                }
+            }
+        }
+    }
+}

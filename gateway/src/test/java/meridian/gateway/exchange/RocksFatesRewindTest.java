@@ -1,0 +1,42 @@
+package meridian.gateway.exchange;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import meridian.gateway.exchange.FateStore.Named;
+import meridian.gateway.exchange.FateStore.Position;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.AccountId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksFatesRewindTest {
+    private static Fate credit(int payer, long id, long height) {
+        var ref = new Ticket.Ref(payer, id);
+        return new Fate(payer, new UUID(0, id), ref, 1, Verdict.PAID, new AccountId(9, 1), 1, true, height, 0);
+    }
+
+    @Test
+    void aRewindDropsWhatIsOfItsHeightOrAboveAndNothingElse(@TempDir Path folder) {
+        Fate kept = credit(0, 1, 9);
+        Fate rival = credit(1, 1, 10);
+        Fate voided = credit(0, 2, 11);
+        try (var store = new RocksFates(folder)) {
+            store.write(
+                    Map.of(kept.id(), List.of(kept, rival), voided.id(), List.of(voided)),
+                    List.of(new Named(7, kept), new Named(7, voided)),
+                    new Position(20, 0));
+            store.rewind(new Position(10, 1));
+        }
+
+        try (var store = new RocksFates(folder)) {
+            assertEquals(new Position(10, 1), store.position());
+            assertEquals(List.of(kept), store.fatesOf(kept.id()));
+            assertEquals(List.of(), store.fatesOf(voided.id()));
+            assertEquals(List.of(kept), store.fatesNamed(7));
+        }
+    }
+}

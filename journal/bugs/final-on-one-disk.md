@@ -1,0 +1,15 @@
+# A return was final while one disk had its message
+
+**Found by** reading the project's own list of promises, which admitted it.
+
+**How it showed.** A return to a bank that was not listening was `ACSC`, so its sender stopped resending. The loss of that gateway's disk then lost the message for good.
+
+**Cause.** One saved copy was taken to be enough.
+
+**Fix.** `ACSC` waits for two disks or the acknowledgement. The sender knocks, so a bank that has never polled stores the message too. After half a second it also asks its own bank's other gateways,
+which keep and deliver a copy. Without them, a receiver that is down or unwilling could hold a paid return at `PDNG`.
+
+**Cost.** If neither the receiver nor another gateway of the sender is listening, a paid return is `PDNG` with `message_not_saved` until one is. A knock reaches only a bank's writer, so a spare helps only once it has used messages.
+The message still runs out after seven days with no acknowledgement, which bounds the disk that another bank can fill. A resend delivers it again.
+
+**Test.** `MessageLifeTest.aReturnIsFinalOnlyOnceItsMessageIsOnTwoDisks`, `aBankThatHasNeverUsedMessagesIsWokenToKeepAReturn`, and `MessageSeedsTest`.

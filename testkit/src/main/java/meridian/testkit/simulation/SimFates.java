@@ -1,0 +1,68 @@
+package meridian.testkit.simulation;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import meridian.gateway.exchange.Fate;
+import meridian.gateway.exchange.FateStore;
+
+/// A gateway's index of credits. It outlives every other process, since a real one may be lost with any.
+final class SimFates implements FateStore {
+    private final Map<UUID, List<Fate>> byId = new HashMap<>();
+    private final Set<Named> byName = new LinkedHashSet<>();
+    private Position position = Position.START;
+    private int processes;
+    long lookUps;
+
+    void newProcess() {
+        if (processes++ % 2 == 0) clear();
+    }
+
+    @Override
+    public Position position() {
+        return position;
+    }
+
+    @Override
+    public List<Fate> fatesOf(UUID id) {
+        lookUps++;
+        return byId.getOrDefault(id, List.of());
+    }
+
+    @Override
+    public List<Fate> fatesNamed(long name) {
+        return byName.stream()
+                .filter(each -> each.name() == name)
+                .map(Named::fate)
+                .limit(MOST_OF_A_NAME)
+                .toList();
+    }
+
+    @Override
+    public void write(Map<UUID, List<Fate>> fates, List<Named> named, Position next) {
+        byId.putAll(fates);
+        byName.addAll(named);
+        position = next;
+    }
+
+    @Override
+    public void rewind(Position next) {
+        byId.replaceAll((_, all) ->
+                all.stream().filter(fate -> fate.height() < next.height()).toList());
+        byName.removeIf(each -> each.fate().height() >= next.height());
+        position = next;
+    }
+
+    @Override
+    public void clear() {
+        byId.clear();
+        byName.clear();
+        position = Position.START;
+    }
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,119 @@
+package meridian.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.simulation.OfferTraffic.PAYEE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Duration;
+import java.util.UUID;
+import meridian.client.post.Post;
+import meridian.gateway.exchange.Delivery;
+import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Seal;
+import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Writer;
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimGateway;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// What other banks write costs the payee nothing of its payments with an honest one.
+class HostileLettersTest {
+    private final Correspondents banks = new Correspondents();
+    private final Consortium consortium = banks.consortium;
+
+    /// A bank that writes its offers by hand.
+    private final class Pen {
+        final int bank;
+        final Loop loop;
+        final Post post;
+        long salts;
+
+        Pen(int bank) {
+            this.bank = bank;
+            SimGateway gateway = consortium.bank(bank).gateway();
+            loop = gateway.loop("post");
+            post = new Post(gateway.core(), loop, consortium.newDice(), (_, _) -> {});
+            post.start();
+        }
+
+        /// With a new salt, and open for 50 minutes.
+        void offer(UUID id, String xml) {
+            byte[] letter = new Writer()
+                    .u8(1)
+                    .i64(id.getMostSignificantBits())
+                    .i64(id.getLeastSignificantBits())
+                    .u32(0)
+                    .i64(salts++)
+                    .raw(new byte[Seal.SALT_BYTES - Long.BYTES])
+                    .u64(loop.wallMillis() + Duration.ofMinutes(50).toMillis())
+                    .raw(new byte[16])
+                    .bytes(xml.getBytes(UTF_8))
+                    .toBytes();
+            loop.post(() -> {
+                var standing = post.send(PAYEE, letter);
+                if (standing != null) loop.after(ofSeconds(1), () -> post.withdraw(PAYEE, standing));
+            });
+        }
+
+        void offer(long number, String padding) {
+            var offer = new Offer(bank, new UUID(0x4000L + bank, Long.MIN_VALUE + number));
+            offer(offer.id(), banks.systems.pacs008(offer, PAYEE, 1) + padding);
+        }
+    }
+
+    private void assertIsPaid(Ticket ticket) {
+        banks.systems.judge(banks.payee, ticket, "");
+        consortium
+                .within(ofSeconds(1))
+                .await("its transfer", () -> banks.systems.agreement().isPaid(new Offer(0, ticket.id())));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<Document/>", "<FICdtTrf/>", "<FIToFIPmtCxlReq/>", "<a><FIToFIPmtStsRpt/></a>", ""})
+    void aLetterThatCannotBeReadCostsOnlyItself(String xml) {
+        Ticket open = banks.offered(5);
+        new Pen(2).offer(new UUID(1, 1), xml);
+        consortium.runFor(ofSeconds(1));
+
+        assertIsPaid(open);
+    }
+
+    @Test
+    void banksThatFillTheRoomLeaveEveryOtherItsShare() {
+        banks.systems.resume(banks.payee);
+        for (int bank = 2; bank < 7; bank++) {
+            var pen = new Pen(bank);
+            for (int i = 0; i < 300; i++) {
+                pen.offer(i, " ".repeat(240_000));
+                consortium.runFor(ofMillis(20));
+            }
+        }
+        Offer honest = Correspondents.offerOf(5);
+        banks.systems.send(banks.payer, honest, banks.systems.pacs008(honest, PAYEE, 5), ofMillis(1), _ -> {});
+        consortium.runFor(ofSeconds(2));
+
+        assertIsPaid(banks.peek(banks.payee).messages().stream()
+                .map(each -> ((Delivery.Offered) each).ticket())
+                .filter(ticket -> ticket.payer() == 0)
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("the honest offer is not on the first page")));
+    }
+
+    @Test
+    void offersUnderOneIdCostNoWorkWhileTheyWait() {
+        banks.systems.resume(banks.payee);
+        var pen = new Pen(2);
+        for (int i = 0; i < 600; i++) pen.offer(i % 3, "");
+        consortium.runFor(ofSeconds(3));
+        long before = banks.payee.spool().lookUps();
+        consortium.runFor(ofSeconds(3));
+
+        assertEquals(before, banks.payee.spool().lookUps());
+        assertEquals(3, banks.peek(banks.payee).messages().size());
+    }
+}

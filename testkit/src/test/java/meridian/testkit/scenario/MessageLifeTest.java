@@ -1,0 +1,185 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.simulation.OfferTraffic.PAYEE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.gateway.exchange.Courier.Reach;
+import meridian.gateway.exchange.Fate;
+import meridian.gateway.exchange.Spool;
+import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.committee.Peer;
+import meridian.protocol.message.PostMessage;
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimGateway;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Only an acknowledgement ends a message.
+class MessageLifeTest {
+    private final Correspondents banks = new Correspondents();
+    private final Consortium consortium = banks.consortium;
+    private final SimGateway payer = banks.payer;
+    private final SimGateway payee = banks.payee;
+
+    @Test
+    void whatIsHandedOutAndNeverAcknowledgedIsNeitherDeliveredNorDropped() {
+        var _ = banks.paid(10);
+        for (int i = 0; i < 20; i++) {
+            assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
+            var _ = banks.peek(payee);
+            consortium.runFor(ofSeconds(5));
+        }
+        consortium.runFor(ofSeconds(30));
+
+        assertEquals(List.of("ACSC 10", "camt.056", "pacs.009 10"), banks.take(payee));
+        assertEquals(Reach.TAKEN, banks.recall(PAYEE));
+        assertEquals(0, payer.spool().size() + payee.spool().size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theSameRecallToAnotherBankIsAnotherMessage(boolean firstIsTaken) {
+        SimGateway third = consortium.bank(2).gateway();
+        var _ = banks.recall(PAYEE);
+        if (firstIsTaken) assertEquals(List.of("camt.056"), banks.take(payee));
+
+        assertEquals(Reach.NOT_REACHED, banks.recall(2));
+        assertEquals(List.of("camt.056"), banks.take(third));
+        assertEquals(Reach.TAKEN, banks.recall(2));
+    }
+
+    @Test
+    void aRecallThatIsDamagedOnItsSendersDiskIsNotSentAndAResendMendsIt() {
+        var _ = banks.recall(PAYEE);
+        payer.spool().replace(">T<", ">U<");
+        banks.restart(payer);
+        banks.restart(payee);
+        assertEquals(List.of(), banks.take(payee));
+
+        payee.kill();
+        var _ = banks.recall(PAYEE);
+        payer.spool().replace(">T<", ">U<");
+        var _ = banks.recall(PAYEE);
+        banks.restart(payer);
+        banks.restart(payee);
+        assertEquals(List.of("camt.056"), banks.take(payee));
+        assertEquals(Reach.TAKEN, banks.recall(PAYEE));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-8, 8})
+    void noGatewaysClockEndsAMessage(int days) {
+        List<SimGateway> both = List.of(payer, payee);
+        banks.systems.resume(payee);
+        both.forEach(each -> each.setClockError(ofDays(Math.min(days, 0))));
+        assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
+        both.forEach(each -> each.setClockError(ofDays(Math.max(days, 0))));
+        both.forEach(banks::restart);
+
+        assertEquals(List.of("camt.056"), banks.take(payee));
+    }
+
+    @Test
+    void aMessageRunsOutAtBothBanksAfterSevenDaysOfLedgerTime() {
+        banks.systems.resume(payee);
+        assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
+        for (int days : List.of(6, 8)) {
+            consortium.nodes().forEach(node -> node.setClockError(ofDays(days)));
+            consortium.runFor(ofSeconds(15));
+            for (SimGateway each : List.of(payer, payee))
+                assertEquals(
+                        days == 6 ? List.of(1, 0) : List.of(0, 1),
+                        List.of(each.spool().size(), each.spool().runOut()));
+        }
+
+        assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
+        assertEquals(List.of("camt.056"), banks.take(payee));
+    }
+
+    @Test
+    void aReturnIsFinalOnlyOnceItsMessageIsOnTwoDisks() {
+        Offer original = banks.paid(10);
+        payer.kill();
+        assertEquals(Verdict.pending("message_not_saved"), banks.giveBack(original, 4));
+        SimGateway spare = consortium.bank(PAYEE).addSpare();
+        banks.systems.resume(spare);
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+        payee.wipe();
+        banks.restart(payer);
+
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+        consortium.runFor(ofSeconds(10));
+        assertEquals(List.of(), spare.spool().items(Spool.Side.PAID));
+    }
+
+    @Test
+    void aBankThatHasNeverUsedMessagesIsWokenToKeepAReturn() {
+        Offer original = banks.paid(10);
+        payer.wipe();
+        payer.start();
+        banks.systems.standBy(payer);
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+        payee.wipe();
+
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+    }
+
+    @Test
+    void anAcknowledgedReturnDoesNotComeAgainUnderAnotherHeader() {
+        Offer original = banks.paid(10);
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+
+        assertEquals(List.of(), banks.take(payer));
+    }
+
+    /// The index of credits survives the first restart, and not the second.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void afterALongStopExactlyTheUnacknowledgedCreditsAreTold(int restarts) {
+        var _ = banks.paid(10);
+        assertEquals(2, banks.take(payee).size());
+        var _ = banks.paid(20);
+        payee.kill();
+        consortium.hosts().forEach(host -> host.setClockError(ofDays(1)));
+        for (int i = 0; i < restarts; i++) banks.restart(payee);
+
+        assertEquals(List.of("ACSC 20", "pacs.009 20"), banks.take(payee));
+    }
+
+    @Test
+    void anAcknowledgedCreditDoesNotComeAgainWithALateCopyOfItsOffer() {
+        var carried = new ArrayList<PostMessage.Carry>();
+        consortium.network().tap((machine, message) -> {
+            if (machine.startsWith("standby") && message instanceof PostMessage.Carry carry && carry.bank() == 0)
+                carried.add(carry);
+        });
+        banks.systems.judge(payee, banks.offered(5), "");
+        assertEquals(List.of("ACSC 5"), banks.take(payee));
+        List.copyOf(carried).forEach(copy -> payee.core().receive(new Peer.Node("standby-1"), copy));
+
+        assertEquals(List.of(), banks.take(payee));
+    }
+
+    @Test
+    void aTicketEndsThoughThePayersNewGatewayHasNeverUsedMessages() {
+        Ticket ticket = banks.offered(5);
+        payer.wipe();
+        payer.start();
+        banks.systems.standBy(payer);
+        consortium.runFor(ofSeconds(20));
+
+        assertEquals(
+                Verdict.rejected("TM01", "not_paid_in_time"),
+                banks.<Fate>await(then -> banks.systems.ask(payee, ticket, then))
+                        .verdict());
+    }
+}

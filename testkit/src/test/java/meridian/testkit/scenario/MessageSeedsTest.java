@@ -1,0 +1,199 @@
+package meridian.testkit.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.LongStream;
+import meridian.gateway.exchange.Courier.Reach;
+import meridian.gateway.exchange.Delivery;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.act.Change;
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.invariant.Restitution.Part;
+import meridian.testkit.simulation.BankSystems;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Host;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Dice;
+import meridian.testkit.simulation.search.Ceremony;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/// Two participants send each other messages that need no verdict. Their systems go for minutes without an
+/// acknowledgement and leave dead polls behind, while gateways restart, clocks jump, a disk is lost and a restart
+/// ceremony is held. No system resends what it has heard to be final.
+class MessageSeedsTest {
+    private static final int PAYER = 5;
+    private static final int RECEIVER = 6;
+    private static final int ROUNDS = 40;
+    private static final Duration ROUND = ofSeconds(3);
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("message.seeds", 8));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyMessageIsAcknowledgedInTheEndAndNoneIsCalledDeliveredSooner(long seed) {
+        new Run(seed).play();
+    }
+
+    private static final class Run {
+        final Consortium consortium;
+        final Dice dice;
+        final BankSystems systems;
+        /// Each sends one message again.
+        final Map<String, Runnable> open = new LinkedHashMap<>();
+        final Set<String> owed = new TreeSet<>();
+        final Set<String> acknowledged = new HashSet<>();
+        boolean stores;
+
+        Run(long seed) {
+            consortium = Simulation.withSeed(seed)
+                    .cores(4)
+                    .standbys(1)
+                    .watchers(0)
+                    .banks(7)
+                    .start();
+            dice = consortium.newDice();
+            systems = new BankSystems(consortium, dice.fork());
+            for (int bank : List.of(PAYER, RECEIVER)) {
+                var change = new Change.SetClass(consortium.roster().nameOfBank(bank), false);
+                Plots.enact(
+                        consortium,
+                        consortium.leader(),
+                        change,
+                        consortium.roster().governors());
+                consortium.await(
+                        "a participant", () -> !consortium.roster().bank(bank).governs());
+                var _ = consortium.bank(bank).addSpare();
+            }
+        }
+
+        void play() {
+            int ceremony = dice.nextInt(ROUNDS);
+            int lostDisk = dice.nextInt(ROUNDS);
+            int storesFrom = dice.nextBoolean() ? ROUNDS : dice.nextInt(ROUNDS);
+            for (int round = 0; round < ROUNDS; round++) {
+                stores = round >= storesFrom;
+                if (dice.chance(0.4)) pay(Correspondents.offerOf(round).id());
+                if (dice.chance(0.3)) recall("case-" + round);
+                if (dice.chance(0.1)) restart(anyGateway(), false);
+                if (dice.chance(0.1)) jump(anyGateway());
+                if (round == lostDisk) restart(anyGateway(), true);
+                if (round == ceremony) holdCeremony();
+                work();
+            }
+            stores = true;
+            for (int i = 0; i < ROUNDS && !(open.isEmpty() && acknowledged.containsAll(owed)); i++) work();
+
+            assertEquals(Set.of(), open.keySet(), "these never became final");
+            assertTrue(owed.stream().anyMatch(each -> each.startsWith("pacs.004")), "no return was paid");
+            owed.removeAll(acknowledged);
+            assertEquals(Set.of(), owed, "these are lost");
+        }
+
+        void work() {
+            List.copyOf(open.values()).forEach(Runnable::run);
+            for (int bank : List.of(PAYER, RECEIVER))
+                consortium.bank(bank).gateways().forEach(this::poll);
+            consortium.runFor(ROUND);
+        }
+
+        void pay(UUID id) {
+            var offer = new Offer(PAYER, id);
+            String xml = systems.pacs009(offer, RECEIVER, 2);
+            String name = "payment " + id;
+            open.put(
+                    name,
+                    () -> systems.send(gatewayOf(PAYER), offer, xml, ROUND, status -> {
+                        if (isNewlyPaid(name, status.verdict(), "pacs.009", id)) giveBack(offer);
+                    }));
+        }
+
+        void giveBack(Offer original) {
+            String name = "return of " + original.id();
+            var part = new Part(RECEIVER, original, "R", 1);
+            var ids = new ArrayList<UUID>();
+            open.put(
+                    name,
+                    () -> ids.add(systems.giveBack(gatewayOf(RECEIVER), part, ROUND, verdict -> {
+                        var _ = isNewlyPaid(name, verdict, "pacs.004", ids.getFirst());
+                    })));
+        }
+
+        boolean isNewlyPaid(String name, Verdict verdict, String type, UUID id) {
+            if (verdict.status().equals("PDNG") || open.remove(name) == null || verdict.isRejection()) return false;
+            return owed.addAll(List.of(type + " " + id, "pacs.002 " + id));
+        }
+
+        void recall(String name) {
+            open.put(
+                    name,
+                    () -> systems.recall(gatewayOf(PAYER), RECEIVER, name, reach -> {
+                        if (reach != Reach.TAKEN) return;
+                        assertTrue(acknowledged.contains(name), name + " is called delivered");
+                        open.remove(name);
+                    }));
+        }
+
+        /// The poll that acknowledges is one whose caller then dies.
+        void poll(SimGateway at) {
+            systems.poll(at, 0, ofSeconds(1), page -> {
+                boolean isStored = stores && dice.chance(0.8);
+                if (isStored) page.messages().forEach(message -> acknowledged.add(nameOf(message)));
+                systems.poll(at, isStored ? page.ack() : 0, ofSeconds(dice.chance(0.2) ? 60 : 0), _ -> {});
+            });
+        }
+
+        static String nameOf(Delivery message) {
+            return switch (message) {
+                case Delivery.Told told
+                when told.credit() != null ->
+                    told.kind().type() + " " + told.credit().id();
+                case Delivery.Told told ->
+                    new String(told.xml().array(), UTF_8).replaceAll("(?s).*(case-[0-9]+).*", "$1");
+                case Delivery.Ended over -> "pacs.002 " + over.fate().id();
+                case Delivery.Offered offer -> throw new AssertionError("nobody has offered " + offer);
+            };
+        }
+
+        void restart(SimGateway gateway, boolean losesDisk) {
+            gateway.kill();
+            if (losesDisk) gateway.wipe();
+            consortium.after(dice.millis(1, 6000), gateway::start);
+        }
+
+        void jump(SimGateway gateway) {
+            gateway.setClockError(ofDays(dice.nextBoolean() ? 8 : -8));
+            consortium.after(dice.millis(500, 5000), () -> gateway.setClockError(Duration.ZERO));
+        }
+
+        /// The participants' gateways run on.
+        void holdCeremony() {
+            consortium.nodes().forEach(Host::kill);
+            assertTrue(new Ceremony(consortium, dice.fork()).hold());
+        }
+
+        SimGateway gatewayOf(int bank) {
+            return dice.pick(consortium.bank(bank).gateways());
+        }
+
+        SimGateway anyGateway() {
+            return gatewayOf(dice.nextBoolean() ? PAYER : RECEIVER);
+        }
+    }
+}
