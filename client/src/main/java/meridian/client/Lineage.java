@@ -19,6 +19,13 @@ public record Lineage(List<Restart> ceremonies) {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /// The number of the last restart that may have replaced this height, from 1, or 0 if none has.
+    public int lastToReplace(long height) {
+        int number = restarts();
+        while (number > 0 && firstReplacedBy(ceremonies.get(number - 1)) > height) number--;
+        return number;
+    }
+
     /// Above a restart's roster even a block that its plan keeps may be the rival of a lost one, and after a fork a
     /// reader may have followed the other branch.
     private static long firstReplacedBy(Restart restart) {

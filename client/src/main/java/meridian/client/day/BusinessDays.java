@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
+import meridian.client.Lineage;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.AccountState;
@@ -175,7 +176,17 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
                 + gateway.bank() + (only == null ? "" : "/" + only.number());
         Statement.Content content =
                 only != null && sorter.isEmpty() ? unmoved(only, day, isClosed, lineage) : sorter::accept;
-        return new Statement(day, name, Instant.ofEpochMilli(now.timeMillis()), lineage, sorter, content);
+        var ceremonies = new Lineage(await(gateway.epochs(patience)).restarts().stream()
+                .limit(lineage)
+                .toList());
+        return new Statement(
+                day,
+                name,
+                Instant.ofEpochMilli(now.timeMillis()),
+                lineage,
+                ceremonies.lastToReplace(day.lastHeight()),
+                sorter,
+                content);
     }
 
     private @Nullable Day indexed(Day day, int lineage, @Nullable AccountId only, Consumer<FeedEntry> sink) {

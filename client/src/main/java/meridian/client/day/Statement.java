@@ -27,10 +27,12 @@ public final class Statement implements Closeable {
     private final String name;
     private final Instant readAt;
     private final int restarts;
+    private final int edition;
     private final EntrySorter entries;
     private final Content content;
 
-    Statement(Day day, String name, Instant readAt, int restarts, EntrySorter entries, Content content) {
+    Statement(Day day, String name, Instant readAt, int restarts, int edition, EntrySorter entries, Content content) {
+        this.edition = edition;
         this.day = day;
         this.name = name;
         this.readAt = readAt;
@@ -57,6 +59,12 @@ public final class Statement implements Closeable {
     /// How many restart ceremonies the ledger had had. With a height, it is a position in the feed.
     public int restarts() {
         return restarts;
+    }
+
+    /// The number of the last ceremony that may have replaced one of its blocks, or 0. With the [#name], it stands
+    /// for the contents.
+    public int edition() {
+        return edition;
     }
 
     public boolean hasEntries() {

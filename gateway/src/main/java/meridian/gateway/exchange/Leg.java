@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.client.Reasons;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.StatusRequest;
@@ -36,6 +37,7 @@ record Leg(
         boolean isSealed,
         boolean isContradicted) {
     private static final Original.Place NOWHERE = new Original.Place(0, 0);
+    private static final Verdict FORGOTTEN = Verdict.pending(Reasons.ID_EXPIRED);
 
     /// Of what this bank has been paid, has paid or was offered.
     static Leg of(Fate fate, int bank) {
@@ -74,6 +76,15 @@ record Leg(
     static Leg ofOpenOffer(int payer, UUID id, int payee, long amount) {
         return new Leg(
                 payer, id, payee, amount, null, null, Verdict.pending(StatusRequest.NOT_SETTLED), NOWHERE, true, false);
+    }
+
+    /// Of an id of this bank that is behind its horizon.
+    static Leg ofForgotten(int bank, UUID id) {
+        return new Leg(bank, id, -1, 0, null, null, FORGOTTEN, NOWHERE, true, false);
+    }
+
+    boolean isForgotten() {
+        return verdict.equals(FORGOTTEN);
     }
 
     Leg contradicted() {

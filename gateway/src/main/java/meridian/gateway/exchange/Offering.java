@@ -29,6 +29,7 @@ import meridian.gateway.iso.Settler;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,9 @@ record Offering(
         /// Otherwise the payee's system gets a message once it is paid.
         private final boolean isShownFirst;
 
+        private final Roster known = gateway.roster();
+        private @Nullable CompletableFuture<Boolean> confirmed;
+
         Request(List<Payment> payments, List<byte[]> cuttings, @Nullable Runnable release) {
             this.payments = payments;
             this.cuttings = cuttings;
@@ -103,9 +107,21 @@ record Offering(
                     sent.deadlineMs(),
                     ticket.voucher(),
                     new Bytes(cuttings.get(position))));
-            return completedFuture(offer)
-                    .thenComposeAsync(letter -> hear(terms, sent.deadlineMs(), letter), loop::post)
+            return isUpToDateOn(payee)
+                    .thenComposeAsync(
+                            isKnown -> isKnown
+                                    ? hear(terms, sent.deadlineMs(), offer)
+                                    : Offers.nothing(Obstacle.UNDER_WAY),
+                            loop::post)
                     .thenApply(heard -> decide(position, pay, heard));
+        }
+
+        /// A suspension rejects an offer for good, so it counts only by a roster that is no older than the
+        /// request.
+        private synchronized CompletableFuture<Boolean> isUpToDateOn(int payee) {
+            if (!known.hasBank(payee) || !known.bank(payee).suspended()) return completedFuture(true);
+            if (confirmed == null) confirmed = gateway.confirmRoster(LAST_WORD).handle((roster, _) -> roster != null);
+            return confirmed;
         }
 
         private CompletableFuture<Offers.Heard> hear(Offers.Terms terms, long deadlineMs, byte[] offer) {

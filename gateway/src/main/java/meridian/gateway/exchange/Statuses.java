@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import meridian.client.Reasons;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Obstacle;
@@ -92,9 +94,13 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
 
         private CompletableFuture<List<Leg>> ownUnder(List<UUID> ids) {
             return settler.firstStored(sides.mayBeOwn() ? ids : List.of(), timeout)
-                    .thenApply(found ->
-                            found.map(own -> Leg.of(own, StatusRequest.verdictOf(own, settler.keys()), bank)).stream()
-                                    .toList());
+                    .thenApply(found -> found.stream()
+                            .map(own -> Leg.of(own, StatusRequest.verdictOf(own, settler.keys()), bank))
+                            .toList())
+                    .exceptionallyCompose(
+                            failure -> Settler.whyStillOpen(failure).equals(Optional.of(Reasons.ID_EXPIRED))
+                                    ? completedFuture(List.of(Leg.ofForgotten(bank, ids.getFirst())))
+                                    : failedFuture(failure));
         }
 
         /// A cancel may be that of the leg onward, while the leg to this bank is on offer at another of its
@@ -161,10 +167,12 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
                     "with no UETR it was rejected with " + verdict.code() + ", but a copy with a UETR can be paid");
         }
 
-        /// Null if the request may mean it. Any bank can send a plain transfer under any id, so another's
-        /// counts only if the request says more of it than the id.
+        /// Null if the request may mean it. Any bank can send a plain transfer under the id of this bank's
+        /// message, so with such an id it counts only if the request says more of it.
         private @Nullable String whyNot(Leg leg) {
+            if (leg.isForgotten()) return Reasons.ID_EXPIRED;
             Original quoted = request.original();
+
             AccountId from = leg.from();
             if (leg.isContradicted() || (from != null && request.namesAnotherThan(from, translator)))
                 return Obstacle.CONFLICTING_IDENTIFIERS.label();
@@ -177,7 +185,8 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
             boolean saysMore = !sides.mayBeOwn()
                     || quoted.placeInLedger().isPresent()
                     || !quoted.particulars().sums().isEmpty();
-            return leg.isSealed() || saysMore ? null : Settlement.CONTENT_NOT_COMPARED;
+            boolean mayBeOfAMessage = leg.id().version() == 4 || leg.id().version() == 8;
+            return leg.isSealed() || saysMore || !mayBeOfAMessage ? null : Settlement.CONTENT_NOT_COMPARED;
         }
     }
 }

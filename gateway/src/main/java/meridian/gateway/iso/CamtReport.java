@@ -91,7 +91,9 @@ public final class CamtReport implements Statement.Visitor {
 
     /// The same for the same contents, and another for any other, so that a receiver can drop duplicates by it.
     private String idOf(String name) {
-        String id = kind == Kind.NOTIFICATION ? "N" + name : name;
+        String id = (kind == Kind.NOTIFICATION ? "N" : "")
+                + name
+                + (statement.edition() == 0 ? "" : "R" + statement.edition());
         return id.length() <= MAX_ID_LENGTH ? id : Ids.compact(UUID.nameUUIDFromBytes(id.getBytes(UTF_8)));
     }
 

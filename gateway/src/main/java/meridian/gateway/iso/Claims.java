@@ -26,7 +26,7 @@ final class Claims {
     private static final int MOST = 100;
     private static final byte TAG = 0x0E;
     private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
-    /// A return that is held up for this long takes the gateways of the claims ahead for lost, and cancels their ids.
+    /// A claim that has been first for this long is taken to have lost its gateway, and its id is cancelled.
     private static final long ABANDONED_MS = 7_000;
     /// No step of the ledger's clock counts for more, since nobody could resend during an outage.
     private static final long LONGEST_STEP_MS = 2_000;
@@ -46,6 +46,7 @@ final class Claims {
     private final Set<UUID> counted = new HashSet<>();
     private long left;
     private boolean hasPaidTwin;
+    private @Nullable UUID awaited;
     private long waitedMs;
     private long lookedMs;
 
@@ -105,7 +106,7 @@ final class Claims {
                     fitsBesideAll() ? unsettled.stream().filter(this::isTwin).toList() : unsettled;
             if (ahead.isEmpty()) return completedFuture(Optional.empty());
             ledger.requireTimeLeft();
-            countWait();
+            countWaitFor(ahead.getFirst().id);
             List<Operation> cancel = ahead.stream()
                     .limit(waitedMs > ABANDONED_MS ? 1 : 0)
                     .<Operation>map(claim -> new Operation.Cancel(claim.id))
@@ -114,9 +115,11 @@ final class Claims {
         }));
     }
 
-    private void countWait() {
+    /// Each has its own time, since it may itself have been waiting until now.
+    private void countWaitFor(UUID first) {
         long nowMs = Math.max(lookedMs, ledger.provenMs());
-        if (lookedMs > 0) waitedMs += Math.min(nowMs - lookedMs, LONGEST_STEP_MS);
+        waitedMs = first.equals(awaited) ? waitedMs + Math.min(nowMs - lookedMs, LONGEST_STEP_MS) : 0;
+        awaited = first;
         lookedMs = nowMs;
     }
 

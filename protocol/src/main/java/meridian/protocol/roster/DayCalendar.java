@@ -58,13 +58,25 @@ public record DayCalendar(@Nullable ClosingTime closing, List<Run> runs) impleme
     }
 
     /// Settles it, by beginning or ending a run at the open day. A day that has a date keeps it.
-    public DayCalendar on(long openDay, long timeMillis) {
+    ///
+    /// @param datesRise whether a new run begins after the last date in any case, as from version 4 of the rules
+    public DayCalendar on(long openDay, long timeMillis, boolean datesRise) {
         var changed = new ArrayList<>(runs);
         Run run = closing != null && dateOf(openDay).isEmpty()
-                ? new Run(openDay, closing.dateAt(timeMillis), UNENDED)
+                ? new Run(
+                        openDay,
+                        datesRise ? firstUnusedFrom(closing.dateAt(timeMillis)) : closing.dateAt(timeMillis),
+                        UNENDED)
                 : changed.removeLast();
         changed.add(new Run(run.firstDay, run.firstDate, closing == null ? openDay : UNENDED));
         return new DayCalendar(closing, changed.subList(Math.max(0, changed.size() - MAX_RUNS), changed.size()));
+    }
+
+    /// While every run has ended.
+    private LocalDate firstUnusedFrom(LocalDate date) {
+        return runs.stream()
+                .map(run -> run.firstDate.plusDays(run.lastDay - run.firstDay + 1))
+                .reduce(date, (one, other) -> one.isAfter(other) ? one : other);
     }
 
     static DayCalendar read(Reader in) {

@@ -123,7 +123,7 @@ public final class MembershipState implements Writable {
     public MembershipState onDay(long openDay, long timeMillis) {
         DayCalendar ordered = roster.parameters().calendar();
         if (ordered.isSettled()) return this;
-        Roster dated = roster.with(roster.parameters().with(ordered.on(openDay, timeMillis)));
+        Roster dated = roster.with(roster.parameters().with(ordered.on(openDay, timeMillis, hasFourthRules())));
         return new MembershipState(domain, dated, records, agents);
     }
 

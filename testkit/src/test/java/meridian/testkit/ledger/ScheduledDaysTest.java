@@ -73,6 +73,18 @@ class ScheduledDaysTest {
     }
 
     @Test
+    void aDayThatVotesCloseEarlyDoesNotShareItsDateWithTheNext() {
+        schedule("18:00");
+        bench.govern(new Change.ScheduleDays(null));
+        for (int bank = 0; bank < 3; bank++) assertEquals(Outcome.APPLIED, bench.run(bank, vote(1)));
+        schedule("18:00");
+
+        assertEquals(List.of("2027-03-27", "2027-03-28"), datesThrough(2));
+        assertEquals(0, closedAt("2027-03-27T17:00:00Z"));
+        assertEquals(2, closedAt("2027-03-28T16:00:00Z"));
+    }
+
+    @Test
     void aDayKeepsItsDateWhenTheTimeMoves() {
         schedule("18:00");
         assertEquals(0, closedAt("2027-03-27T12:00:00Z"));

@@ -20,6 +20,7 @@ import meridian.gateway.exchange.Delivery;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Role;
@@ -165,6 +166,25 @@ class IdHorizonTest {
 
         assertEquals(Status.REFUSED, send(writer, transfer(bank.newId())).status());
         assertEquals(Status.UNKNOWN, send(writer, paid).status());
+    }
+
+    @Test
+    void aStatusRequestSaysThatAnIdIsForgottenAndStillFindsAnothersCreditUnderIt() {
+        var systems = new BankSystems(consortium, consortium.newDice());
+        SimBank other = consortium.bank(2);
+        var own = new Offer(bank.index(), idAged(Duration.ZERO));
+        var credit = new Offer(other.index(), idAged(Duration.ZERO));
+        consortium.awaitCertificate(other.submit(new Operation.Transfer(
+                credit.id(), new AccountId(other.index(), 0), new AccountId(bank.index(), 7), 1)));
+        consortium.runFor(BEYOND);
+
+        var statuses = new ArrayList<Verdict>();
+        for (Offer each : List.of(own, credit)) {
+            systems.askStatus(writer, each, ofSeconds(5), statuses::add);
+            consortium.runFor(ofSeconds(5));
+        }
+
+        assertEquals(List.of(Verdict.pending("id_expired"), Verdict.PAID), statuses);
     }
 
     @Test
