@@ -386,10 +386,10 @@ paths:
     get:
       operationId: pollInbox
       summary: Wait for payments that other banks offer, their outcomes, and returns and recalls
-      description: Each comes at least once. It takes the scope `pay`.
+      description: An offer comes until it has a verdict, and anything else until it is acknowledged. It takes the scope `pay`.
       parameters:
         - $ref: "#/components/parameters/Timeout"
-        - { name: ack, in: query, schema: { type: integer, format: int64 }, description: "That of a page which is stored, so that its outcomes do not come again." }
+        - { name: ack, in: query, schema: { type: integer, format: int64 }, description: "That of a page which is stored, so that its messages do not come again, except from another gateway or after a restart." }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 2000, default: 256 } }
       responses:
         "200":
