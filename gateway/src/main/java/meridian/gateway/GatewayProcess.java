@@ -43,6 +43,7 @@ import meridian.gateway.iso.SaltFile;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.liquidity.FloorWatch;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.RosterFile;
@@ -81,6 +82,8 @@ public final class GatewayProcess implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     private Optional<Rehearsal> rehearsal = Optional.empty();
+
+    private Budget budget = Budget.unbounded();
 
     private Runnable leaving = () -> {};
 
@@ -138,7 +141,8 @@ public final class GatewayProcess implements AutoCloseable {
         var threads = resources.add(
                 new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
-        var http = resources.add(new HttpServer(threads, settings.http(), LIMITS, api.routes()));
+        budget = host.budget();
+        var http = resources.add(new HttpServer(threads, settings.http(), LIMITS.within(budget), api.routes()));
         resources.add(live.watch(api, http.tls(), metrics, changed -> floors.watch(changed.floors())));
         var revival = resources.add(new Revival(configs.size()));
         var _ = revival.allStopped().thenAccept(failure::complete);
@@ -277,6 +281,11 @@ public final class GatewayProcess implements AutoCloseable {
         Tenant tenant = tenants.get(bank);
         if (tenant == null) throw new IllegalArgumentException("this process does not host " + bank);
         return tenant.gateway();
+    }
+
+    /// The heap for all its banks' work.
+    public Budget budget() {
+        return budget;
     }
 
     /// Completes with the cause when every bank's gateway has stopped by itself. Until then each is opened again.

@@ -116,7 +116,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         queries = new Queries(environment, nodes, certificates);
         survey = new Survey(environment, nodes, queries);
         mail = new Mail(loop, queries::isOpen, this::receive);
-        var proven = new ProvenBatches();
+        var proven = new ProvenBatches(environment.heap().cache());
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
         fitness = new Fitness(environment, certificates);
         floor = new Floor(environment, certificates, fitness);

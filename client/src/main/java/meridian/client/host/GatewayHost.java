@@ -9,6 +9,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.flow.Budget;
 
 /// The threads, connections and caches that the gateways of one process share. Make one, and [#open] each bank's
 /// gateway on it.
@@ -17,6 +18,12 @@ public final class GatewayHost implements AutoCloseable {
     private static final int CLOSED_AT_ONCE = 16;
 
     private final RocksResources resources = new RocksResources();
+
+    /// The rest is for what a process holds at rest, and for the collector.
+    private final Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
+
+    private final Budget queues = budget.downstream();
+    private final Budget caches = new Budget(Runtime.getRuntime().maxMemory() / 16);
     private final Groups groups = new Groups();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
     private final EvidenceThread evidence = new EvidenceThread(signatures);
@@ -35,13 +42,18 @@ public final class GatewayHost implements AutoCloseable {
         opening.readLock().lock();
         try {
             if (signers.isShutdown()) throw new IllegalStateException("the host is closed");
-            var gateway = new HostedGateway(config, resources, groups, signatures, signers, evidence);
+            var gateway = new HostedGateway(config, resources, groups, signatures, signers, evidence, queues, caches);
             gateways.removeIf(HostedGateway::hasClosed);
             gateways.add(gateway);
             return gateway;
         } finally {
             opening.readLock().unlock();
         }
+    }
+
+    /// The heap that the gateways' queues take. A server around them charges its requests here too.
+    public Budget budget() {
+        return budget;
     }
 
     /// Closes every gateway that is still open.

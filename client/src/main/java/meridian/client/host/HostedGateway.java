@@ -29,6 +29,7 @@ import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.RosterFile;
@@ -56,6 +57,7 @@ public final class HostedGateway implements AutoCloseable {
     private final SocketLoop loop;
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
+    private final Budget queues;
     private final HoldBook holds;
     private final DayBook days;
     private final List<Runnable> closers = new ArrayList<>();
@@ -75,7 +77,12 @@ public final class HostedGateway implements AutoCloseable {
             Groups groups,
             SignatureScheme scheme,
             Executor signers,
-            EvidenceThread evidence) {
+            EvidenceThread evidence,
+            Budget queues,
+            Budget caches) {
+        this.queues = queues;
+        var heap = new Environment.Heap(queues, caches);
+        closers.add(heap::close);
         tryOutKeys(config);
         var genesis = config.genesis();
         int bank = config.bank();
@@ -105,6 +112,7 @@ public final class HostedGateway implements AutoCloseable {
                 signers,
                 new CurrentNetwork(),
                 store,
+                heap,
                 evidence.poolFor(loop),
                 new SecureRandom());
         gateway = new Gateway(
@@ -125,6 +133,11 @@ public final class HostedGateway implements AutoCloseable {
         } catch (KeyUnavailableException _) {
             // It serves reads, and pays once the device is back.
         }
+    }
+
+    /// For other work of the process that goes on after its caller has left.
+    public Budget queues() {
+        return queues;
     }
 
     public Gateway gateway() {

@@ -7,11 +7,12 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/// The memory of a process's [IdFilter]s. A small filter is on the heap. Large ones lie outside it and share one
-/// allowance, so they grow with their banks' history whatever the heap's size.
+/// The memory of a process's [IdFilter]s. Filters are on the heap while all of those are small together. The others
+/// lie outside it and share one allowance, so they grow with their banks' history whatever the heap's size.
 final class FilterMemory {
     private static final int MOST_ON_HEAP = 1 << 25;
 
@@ -23,6 +24,7 @@ final class FilterMemory {
 
     // Guarded by this.
     private long taken;
+    private long takenOfHeap;
 
     /// Both are in words.
     FilterMemory(int mostOnHeap, LongSupplier allowance) {
@@ -30,7 +32,7 @@ final class FilterMemory {
         this.allowance = allowance;
     }
 
-    /// On the heap, 256 MB or an eighth for each filter. Outside it, a third of what the machine or container has left:
+    /// On the heap, 256 MB or an eighth. Outside it, a third of what the machine or container has left:
     /// a filter and its successor exist together for a while, and RocksDB needs the page cache.
     static FilterMemory ofThisProcess() {
         long heap = Runtime.getRuntime().maxMemory();
@@ -56,21 +58,25 @@ final class FilterMemory {
     @SuppressWarnings("MustBeClosedChecker") // The words close their arena.
     Words take(long wanted, @Nullable Words replaced) {
         long count;
+        boolean isOnHeap;
         synchronized (this) {
             count = room(wanted, replaced);
-            if (count > mostOnHeap) taken += count;
+            long freed = replaced == null || replaced.arena != null ? 0 : replaced.count;
+            isOnHeap = count <= IdFilter.LEAST_WORDS || takenOfHeap - freed + count <= mostOnHeap;
+            count(isOnHeap, count);
         }
-        if (count <= mostOnHeap) return new Words(new long[(int) count]);
+        if (isOnHeap) return new Words(new long[(int) count]);
         try {
             return new Words(Arena.ofShared(), count);
         } catch (OutOfMemoryError e) {
-            giveBack(count);
+            count(false, -count);
             throw e;
         }
     }
 
-    private synchronized void giveBack(long count) {
-        taken -= count;
+    private synchronized void count(boolean isOnHeap, long words) {
+        if (isOnHeap) takenOfHeap += words;
+        else taken += words;
     }
 
     /// Once words outside the heap are closed, using them throws [IllegalStateException].
@@ -82,6 +88,7 @@ final class FilterMemory {
 
         private final @Nullable MemorySegment outside;
         private final @Nullable Arena arena;
+        private final AtomicBoolean isClosed = new AtomicBoolean();
 
         private Words(long[] words) {
             count = words.length;
@@ -112,9 +119,9 @@ final class FilterMemory {
 
         @Override
         public void close() {
-            if (arena == null || !arena.scope().isAlive()) return;
-            arena.close();
-            giveBack(count);
+            if (isClosed.getAndSet(true)) return;
+            if (arena != null) arena.close();
+            count(arena == null, -count);
         }
     }
 }

@@ -15,6 +15,7 @@ import meridian.client.core.port.GatewayStore.Marker;
 import meridian.client.core.port.IdHash;
 import meridian.client.store.SavedFilter.Loaded;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.SealNames;
@@ -35,6 +36,11 @@ final class IdTable implements AutoCloseable {
     private final Lookahead lookahead;
     private final Executor storing;
     private final FilterMemory memory;
+    private final Budget.Share heap;
+
+    /// For the newest run. Those before it leave in a moment.
+    private final Budget.Claim newestRun;
+
     private final SavedFilter saved;
     private final long salt;
     private final IdRecords forFinding;
@@ -75,6 +81,8 @@ final class IdTable implements AutoCloseable {
         lookahead = new Lookahead(stored, resources.lookingAhead());
         this.storing = resources.storing();
         memory = resources.filterMemory();
+        heap = resources.recentIds().newShare();
+        newestRun = heap.newClaim();
         saved = new SavedFilter(folder, stored, resources.idsWorthSaving());
         this.summary = summary;
         sealed = summary;
@@ -201,6 +209,7 @@ final class IdTable implements AutoCloseable {
         IdFilter last = filter;
         if (last != null) last.close();
         lookahead.close();
+        heap.close();
         stored.close();
     }
 
@@ -292,7 +301,7 @@ final class IdTable implements AutoCloseable {
         RecentIds run = recent.getLast();
         IndexSummary withRun = summary;
         int capacity = Math.clamp((neededRoom > 0 ? 8L : 2L) * run.count(), LEAST_RUN_IDS, MOST_RUN_IDS);
-        recent.add(new RecentIds(withRun.ids(), Math.max(capacity, neededRoom)));
+        recent.add(new RecentIds(withRun.ids(), claimRoom(capacity, Math.max(LEAST_RUN_IDS, neededRoom))));
         if (withRun.equals(sealed)) {
             recent.remove(run);
             return;
@@ -300,6 +309,16 @@ final class IdTable implements AutoCloseable {
         sealed = withRun;
         lastButOneStored = lastStored;
         lastStored = lastStored.thenRunAsync(() -> store(run, withRun), storing);
+    }
+
+    /// A run keeps its room until it is sealed, so it takes only a part of what is free.
+    private int claimRoom(int wanted, int least) {
+        newestRun.release();
+        int ids = wanted;
+        while (ids > least && !heap.hasRoomFor(2 * RecentIds.BYTES_OF_AN_ID * ids)) ids /= 2;
+        ids = Math.max(ids, least);
+        newestRun.resize(RecentIds.BYTES_OF_AN_ID * ids);
+        return ids;
     }
 
     private void store(RecentIds run, IndexSummary withRun) {

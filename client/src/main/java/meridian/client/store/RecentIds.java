@@ -11,6 +11,8 @@ import meridian.client.core.port.IdHash;
 final class RecentIds {
     static final int ABSENT = -1;
 
+    static final long BYTES_OF_AN_ID = 56;
+
     private static final VarHandle CELLS = MethodHandles.arrayElementVarHandle(int[].class);
     private static final int WORDS = 5;
     private static final int NUMBER_BITS = 24;

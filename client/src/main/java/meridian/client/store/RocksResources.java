@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.flow.Budget;
 import meridian.transport.loop.SpareThreads;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -111,6 +112,7 @@ public final class RocksResources implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
 
+    private final Budget recentIds = new Budget(Runtime.getRuntime().maxMemory() / 8);
     private final FilterMemory filterMemory;
     private final long idsWorthSaving;
 
@@ -129,6 +131,11 @@ public final class RocksResources implements AutoCloseable {
 
     FilterMemory filterMemory() {
         return filterMemory;
+    }
+
+    /// The heap for all indexes' [RecentIds]. An index that finds little makes shorter runs.
+    Budget recentIds() {
+        return recentIds;
     }
 
     long idsWorthSaving() {

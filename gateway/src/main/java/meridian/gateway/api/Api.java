@@ -46,6 +46,13 @@ public final class Api {
     /// A receipt or a proof takes many times the memory of the request for it.
     private static final int WEIGHT_OF_PROOFS = 16;
 
+    /// Of a JSON array: its ids, its packed operations, their answers, and the response as it is built.
+    private static final int COPIES_OF_A_BODY = 4;
+
+    /// These make objects of each transaction, and a message is kept whole as well.
+    private static final Map<String, Integer> MORE_COPIES =
+            Map.of("/v1/pacs.008", 8, "/v1/pacs.008/transactions", 8, "/v1/messages", 16);
+
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Routes routes;
@@ -194,10 +201,12 @@ public final class Api {
             Endpoint endpoint) {
         boolean isRead = method.equals("GET");
         boolean isLogged = scopes.contains(Scope.OPERATE);
+        int copies = MORE_COPIES.getOrDefault(pattern, COPIES_OF_A_BODY);
         routes.add(method, pattern, head -> {
             Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
             head.countAs(work.apply(head, caller));
+            head.expectCopiesOfBody(copies);
             if (isRead || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
             if (parameters.contains("timeout_ms")) {
                 head.limitTime(new Request.TimeLimit(Call.timeoutOf(head, isRead), () -> hung(caller, isRead)));

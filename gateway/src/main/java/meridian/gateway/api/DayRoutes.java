@@ -37,6 +37,9 @@ final class DayRoutes {
     /// For each page of the feed. Old blocks come from disk, behind other banks' questions.
     private static final long PAGE_MILLIS = 30_000;
 
+    /// A run of entries being sorted, and a page of the feed.
+    private static final long BYTES_OF_A_REPORT = 14 << 20;
+
     @FunctionalInterface
     private interface Report {
         Response make(BusinessDays days) throws IOException;
@@ -202,6 +205,7 @@ final class DayRoutes {
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
         BusinessDays days =
                 call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());
+        call.request().hold(BYTES_OF_A_REPORT);
         Semaphore share = call.tenant().reports();
         if (!share.tryAcquire())
             throw new HttpError(429, "overloaded", "too many of this bank's reports are under way");

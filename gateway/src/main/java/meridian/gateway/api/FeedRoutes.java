@@ -25,6 +25,8 @@ final class FeedRoutes {
     /// Longer pages are written in steps of so many, as the caller takes them.
     private static final int ENTRIES_WRITTEN_AT_ONCE = 256;
 
+    private static final long BYTES_OF_AN_ENTRY = 200;
+
     private static final Duration FIRST_ATTEMPT = Duration.ofSeconds(2);
 
     private FeedRoutes() {}
@@ -43,6 +45,7 @@ final class FeedRoutes {
         int restarts = (int) call.request().queryNumber("restarts", 0, Integer.MAX_VALUE);
         var page = call.gateway().feed(fromHeight, fromIndex, restarts, call.minHeight(), call.readTimeout());
         return call.answer(page, feed -> {
+            call.request().hold(feed.entries().size() * BYTES_OF_AN_ENTRY);
             var steps = stepsOf(feed, call.spelling());
             return feed.entries().size() <= ENTRIES_WRITTEN_AT_ONCE
                     ? Response.json(200, json -> steps.forEach(step -> step.accept(json)))

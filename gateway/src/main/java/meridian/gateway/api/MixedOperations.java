@@ -43,7 +43,7 @@ final class MixedOperations {
 
     private CompletionStage<Response> submit() {
         var form = new OrderForm(OperationForm.ANY.fields(), this::read);
-        return submit(Orders.read(call.request().body(), form, call.vocabulary()));
+        return submit(Outcomes.read(call, form));
     }
 
     private CompletionStage<Response> submit(Orders orders) {

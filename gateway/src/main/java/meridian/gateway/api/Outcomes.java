@@ -18,6 +18,7 @@ import meridian.gateway.json.Orders;
 import meridian.gateway.json.Orders.Order;
 import meridian.gateway.json.OutcomeJson;
 import meridian.protocol.proof.Receipt;
+import meridian.server.http.Request;
 import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -38,6 +39,9 @@ final class Outcomes {
     /// Its explanation and its part of the answer, with their copies. The element itself may be two bytes long.
     private static final long BYTES_OF_AN_INVALID_ELEMENT = 1024;
 
+    /// What an invalid element takes from the moment that it is read.
+    private static final long BYTES_OF_AN_EXPLANATION = 384;
+
     private final Call call;
     private final Orders orders;
     private final Answers answers;
@@ -56,14 +60,19 @@ final class Outcomes {
 
     /// The endpoint for a body of one operation in this form, or an array of them.
     static Api.Endpoint submitting(OrderForm form) {
-        return call -> submit(call, Orders.read(call.request().body(), form, call.vocabulary()));
+        return call -> submit(call, read(call, form));
+    }
+
+    static Orders read(Call call, OrderForm form) {
+        Request request = call.request();
+        return Orders.read(request.body(), form, call.vocabulary(), () -> request.hold(BYTES_OF_AN_EXPLANATION));
     }
 
     /// Reads transfers and answers as [#submitting] does, with nothing in between: see [Rehearsal].
     static CompletionStage<Response> rehearse(Call call) {
         var _ = call.writeTimeout();
         var _ = call.await();
-        Orders orders = Orders.read(call.request().body(), OrderForm.TRANSFER, call.vocabulary());
+        Orders orders = read(call, OrderForm.TRANSFER);
         return CompletableFuture.completedFuture(
                         new Rehearsal.Applied(orders.valid().count()))
                 .thenComposeAsync(

@@ -34,8 +34,10 @@ public final class Orders {
     private final List<Linked> group = new ArrayList<>();
     private final OperationsBuilder valid;
     private final boolean isArray;
+    private final Runnable onInvalid;
 
-    private Orders(int bank, int expectedCount, boolean isArray) {
+    private Orders(int bank, int expectedCount, boolean isArray, Runnable onInvalid) {
+        this.onInvalid = onInvalid;
         this.orders = new OrderList(Math.min(expectedCount, MAX_ELEMENTS));
         this.valid = new OperationsBuilder(bank, expectedCount);
         this.isArray = isArray;
@@ -43,7 +45,7 @@ public final class Orders {
 
     /// One operation that the caller gave in some other way than in the body.
     public static Orders of(int bank, String id, Operation operation) {
-        var one = new Orders(bank, 1, false);
+        var one = new Orders(bank, 1, false, () -> {});
         one.orders.add(new Order(id, null, 0));
         one.valid.add(operation);
         return one;
@@ -58,22 +60,34 @@ public final class Orders {
 
     /// Reads a body, and throws [Invalid] if it is not JSON or has too many elements.
     public static Orders read(byte[] body, OrderForm form, Vocabulary vocabulary) {
+        return read(body, form, vocabulary, () -> {});
+    }
+
+    /// The same, where `onInvalid` is told of each invalid element as it is met, and may end the reading with an
+    /// exception
+    public static Orders read(byte[] body, OrderForm form, Vocabulary vocabulary, Runnable onInvalid) {
         var fields = new Fields(form.fields());
         try {
             return Bodies.read(
                     body,
-                    parser -> read(parser, body.length, fields, form, vocabulary),
+                    parser -> read(parser, body.length, fields, form, vocabulary, onInvalid),
                     _ -> fields.metOnlyKnownNames());
         } catch (JacksonException e) {
             throw new Invalid("malformed_json", "the body is not JSON: " + e.getOriginalMessage());
         }
     }
 
-    private static Orders read(JsonParser parser, int bodyBytes, Fields fields, OrderForm form, Vocabulary vocabulary) {
+    private static Orders read(
+            JsonParser parser,
+            int bodyBytes,
+            Fields fields,
+            OrderForm form,
+            Vocabulary vocabulary,
+            Runnable onInvalid) {
         JsonToken first = parser.nextToken();
         if (first == null) throw new Invalid("malformed_json", "the body is empty");
-        var orders =
-                new Orders(vocabulary.bank(), 1 + bodyBytes / TYPICAL_ELEMENT_BYTES, first == JsonToken.START_ARRAY);
+        var orders = new Orders(
+                vocabulary.bank(), 1 + bodyBytes / TYPICAL_ELEMENT_BYTES, first == JsonToken.START_ARRAY, onInvalid);
         orders.readAll(parser, fields, form, vocabulary);
         return orders;
     }
@@ -100,6 +114,7 @@ public final class Orders {
             fields.requireWellFormed();
             group.add(new Linked(fields.textIfAny("id"), null, form.reader().apply(fields, vocabulary)));
         } catch (Invalid invalid) {
+            onInvalid.run();
             group.add(new Linked(fields.textIfAny("id"), invalid, null));
         }
         if (!fields.has("linked")) closeGroup(null);

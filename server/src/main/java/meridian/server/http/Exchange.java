@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.protocol.flow.Budget;
 import meridian.server.http.Request.TimeLimit;
 import meridian.server.http.Routes.Handler;
 import meridian.transport.io.IoThreads;
@@ -27,6 +28,7 @@ final class Exchange {
     private final Request request;
     private final Handler handler;
     private final Party party;
+    private final Budget.Claim heap;
     private final int maxBodyBytes;
     private byte[] body = EMPTY;
     private int bodyBytes;
@@ -42,6 +44,7 @@ final class Exchange {
         this.request = request;
         this.handler = handler;
         this.party = party;
+        this.heap = party.heap().newClaim();
         this.maxBodyBytes = maxBodyBytes;
     }
 
@@ -78,6 +81,7 @@ final class Exchange {
         }
         int wanted = Math.clamp(2L * room, (int) length, most);
         charge(wanted - room);
+        hold((long) (wanted - room) * request.copiesOfBody());
         room = wanted;
     }
 
@@ -104,6 +108,12 @@ final class Exchange {
     private void take(long amount) {
         if (!party.bytes().tryTake(amount)) throw overloaded("requests and unread answers fill its share of memory");
         charged.addAndGet(amount);
+        hold(amount);
+    }
+
+    private void hold(long bytes) {
+        if (bytes > 0 && !heap.tryGrow(bytes))
+            throw overloaded("work fills its part of the memory that all callers share");
     }
 
     boolean isCostly() {
@@ -120,7 +130,7 @@ final class Exchange {
     /// @param onStarted is run later on the connection's thread, once a request that was [put off][#isPutOff] is so
     ///     no longer
     CompletionStage<Response> start(Channel channel, ReadQueue reads, Duration patience, Runnable onStarted) {
-        request.setAccount(this::chargeExtra);
+        request.setAccount(this::chargeExtra, this::hold);
         request.setParty(party);
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
@@ -237,6 +247,7 @@ final class Exchange {
         long more = Math.max(0, content.length - charged.get());
         party.bytes().take(more);
         charged.addAndGet(more);
+        heap.growTo(content.length);
     }
 
     /// Call it once, when the answer has left or never will. A handler that was given up on stays charged until it
@@ -249,6 +260,7 @@ final class Exchange {
     private void giveBack() {
         if (pass != null) pass.leave();
         party.bytes().giveBack(charged.get());
+        heap.release();
         Turns held = turn;
         if (held != null) held.giveBack();
     }

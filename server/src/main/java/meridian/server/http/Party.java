@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.flow.TokenBucket;
 
 /// Whoever is charged for a request, with its share of the server.
@@ -17,6 +18,7 @@ final class Party {
     private final Door door;
     private final TokenBucket discards;
     private final Quota bytes;
+    private final Budget.Share heap;
     private final Quota connections;
     private final TokenBucket uploads;
     private final TokenBucket expansions;
@@ -29,6 +31,7 @@ final class Party {
 
     Party(
             Quota bytes,
+            Budget.Share heap,
             Quota connections,
             long bytesPerSecond,
             long nanosPerSecond,
@@ -43,6 +46,7 @@ final class Party {
                 (long) ((double) CHEAPER_DISCARDING * bytesPerSecond), Duration.ofMillis(100), System.nanoTime());
         this.nanosPerSecond = nanosPerSecond;
         this.bytes = bytes;
+        this.heap = heap;
         this.connections = connections;
         this.workers = workers;
     }
@@ -59,6 +63,11 @@ final class Party {
     /// Requests and their answers, from the first byte that arrives to the last that leaves.
     Quota bytes() {
         return bytes;
+    }
+
+    /// The same by the memory that handling them takes, of which the process has one budget for all parties.
+    Budget.Share heap() {
+        return heap;
     }
 
     Quota connections() {

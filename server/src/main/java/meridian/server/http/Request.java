@@ -37,6 +37,8 @@ public final class Request {
     private Work work = Work.OTHER;
     private volatile boolean isTurnedAway;
     private boolean isOverloaded;
+    private int copiesOfBody;
+    private LongConsumer heap = _ -> {};
     private LongConsumer account = _ -> {};
     private final @Nullable Token token;
     private final String path;
@@ -231,8 +233,23 @@ public final class Request {
         if (bytes > 0) account.accept(bytes);
     }
 
-    void setAccount(LongConsumer charge) {
+    /// The same for memory that stands for no upload, such as a page that it has fetched.
+    public void hold(long bytes) {
+        heap.accept(bytes);
+    }
+
+    /// Says that handling the body takes so many times its size again.
+    public void expectCopiesOfBody(int copies) {
+        copiesOfBody = copies;
+    }
+
+    int copiesOfBody() {
+        return copiesOfBody;
+    }
+
+    void setAccount(LongConsumer charge, LongConsumer hold) {
         account = charge;
+        heap = hold;
     }
 
     /// About the memory that the head takes.

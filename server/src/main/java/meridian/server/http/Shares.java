@@ -56,6 +56,7 @@ final class Shares {
         for (String name : names) {
             var party = new Party(
                     new Quota(ownBytes, commonBytes),
+                    limits.heap().newShare(),
                     new Quota(ownConnections, commonConnections),
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
@@ -67,6 +68,7 @@ final class Shares {
                     party,
                     new Party(
                             new Quota(ownBytes, readersBytes),
+                            limits.heap().newShare(),
                             new Quota(ownConnections / 2, readersConnections),
                             PARTY_BYTES_PER_SECOND,
                             PARTY_NANOS_PER_SECOND,
@@ -77,6 +79,7 @@ final class Shares {
         var nothing = new AtomicLong();
         strangers = new Party(
                 new Quota(ownBytes, nothing),
+                limits.heap().newShare(),
                 new Quota(0, nothing),
                 STRANGERS_BYTES_PER_SECOND,
                 STRANGERS_NANOS_PER_SECOND,

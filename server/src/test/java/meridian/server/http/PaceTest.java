@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.protocol.flow.Budget;
 import meridian.server.http.Routes.Handler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,8 +31,15 @@ class PaceTest {
 
     private final BlockingQueue<Runnable> work = new LinkedBlockingQueue<>();
     private final Quota plenty = new Quota(1L << 40, new AtomicLong());
-    private final Party party =
-            new Party(plenty, plenty, BYTES_PER_SECOND, Long.MAX_VALUE, Long.MAX_VALUE, work::add, new Neighbours(0));
+    private final Party party = new Party(
+            plenty,
+            Budget.unbounded().newShare(),
+            plenty,
+            BYTES_PER_SECOND,
+            Long.MAX_VALUE,
+            Long.MAX_VALUE,
+            work::add,
+            new Neighbours(0));
     private int handled;
 
     @Test

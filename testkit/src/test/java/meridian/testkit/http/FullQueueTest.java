@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.client.ClientSettings;
+import meridian.protocol.flow.Budget;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,32 @@ class FullQueueTest {
             String message = pacs008("M", transaction(randomUUID(), "B01-1", "B03-1", "1"));
             assertTrue(isSoonRefusedWhole(ledger, "B01", "/v1/pacs.008", message), "a message");
             assertTrue(isSoonRefusedWhole(ledger, "B02", "/v1/transfers", transfers("B02", 1)), "an array");
+        }
+    }
+
+    @Test
+    void workCountsInTheBudgetForAsLongAsItLivesAndIsRefusedBeyondIt(@TempDir Path dir) throws Exception {
+        try (var ledger = new SmallLedger(
+                dir, ClientSettings.DEFAULT.withMaxBatchOperations(10).withWindowBatches(1))) {
+            Budget budget = ledger.budget();
+            Budget.Claim neighbours = budget.newShare().newClaim();
+            neighbours.resize(budget.totalBytes());
+            String file = transfers("B01", 5000);
+            Answer refused = ledger.asBank("B01", "/v1/transfers", file);
+            assertEquals(429, refused.status());
+            assertTrue(refused.text().contains("did nothing"), refused.text());
+            assertEquals(
+                    200,
+                    ledger.asBank("B02", "/v1/transfers", transfers("B02", 3)).status());
+
+            neighbours.release();
+            assertTrue(ledger.asBank("B01", "/v1/transfers?timeout_ms=1", file)
+                    .text()
+                    .contains("pending"));
+            SmallLedger.await(
+                    "only the queue is charged",
+                    () -> budget.heldBytes() > 0 && budget.heldBytes() < 2L * file.length());
+            SmallLedger.await("all is given back", () -> budget.heldBytes() == 0);
         }
     }
 

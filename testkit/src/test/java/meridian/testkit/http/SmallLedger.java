@@ -32,6 +32,7 @@ import meridian.node.NodeSettings;
 import meridian.node.Ports;
 import meridian.node.platform.FileDisk;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.BankSecrets.NodePlan;
 import meridian.protocol.genesis.Genesis;
@@ -174,6 +175,10 @@ final class SmallLedger implements AutoCloseable {
 
     Gateway gatewayOf(String bank) {
         return ((GatewayProcess) requireNonNull(running.get(GATEWAY))).gateway(bank);
+    }
+
+    Budget budget() {
+        return ((GatewayProcess) requireNonNull(running.get(GATEWAY))).budget();
     }
 
     Path settingsOf(String process) {

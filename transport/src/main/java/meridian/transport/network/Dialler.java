@@ -59,7 +59,12 @@ final class Dialler implements Stream.Owner, SharedConnections.Waiter {
         this.endpoint = endpoint;
         this.node = node;
         this.lane = lane;
-        this.outbox = new Outbox(endpoint.threadFor(node.peer(), lane), lane, endpoint.traffic(lane), this::dialIfIdle);
+        this.outbox = new Outbox(
+                endpoint.threadFor(node.peer(), lane),
+                lane,
+                endpoint.traffic(lane),
+                endpoint.claimForFramesTo(node.peer()),
+                this::dialIfIdle);
         this.shared = endpoint.threads().sharedOn(outbox.thread());
     }
 

@@ -5,12 +5,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.Lane;
 import meridian.protocol.port.Receiver;
@@ -23,6 +26,12 @@ final class Endpoint {
     private static final long PACED_BYTES_PER_SECOND = 8 << 20;
     private static final Duration PACED_BURST = Duration.ofMillis(250);
 
+    /// For all the gateways in this process, since each would otherwise queue megabytes for a node that has paused.
+    private static final Budget UNSENT = new Budget(Runtime.getRuntime().maxMemory() / 16);
+
+    private static final Map<Peer.Node, Budget.Share> UNSENT_BY_NODE = new ConcurrentHashMap<>();
+
+    private final Queue<Budget.Claim> unsent = new ConcurrentLinkedQueue<>();
     private final Hash ledger;
     private final Peer self;
     private final long session;
@@ -118,6 +127,14 @@ final class Endpoint {
                 peer.principal(), _ -> new TokenBucket(PACED_BYTES_PER_SECOND, PACED_BURST, System.nanoTime()));
     }
 
+    Budget.Claim claimForFramesTo(Peer.Node node) {
+        if (self instanceof Peer.Node) return Budget.unbounded().newShare().newClaim();
+        Budget.Claim claim =
+                UNSENT_BY_NODE.computeIfAbsent(node, _ -> UNSENT.newShare()).newClaim();
+        unsent.add(claim);
+        return claim;
+    }
+
     /// The frames for all gateways that have yet to dial the lanes for them.
     AtomicLong bytesAwaitingLanes() {
         return bytesAwaitingLanes;
@@ -170,6 +187,7 @@ final class Endpoint {
 
     void close() {
         closed = true;
+        unsent.forEach(Budget.Claim::end);
         streams.forEach(stream -> stream.close("closed: shutting down"));
     }
 }

@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.message.Lane;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private static final long UNCONNECTED_BYTES = 1 << 20;
 
+    /// So much may wait without being charged, so that ordinary traffic takes no lock.
+    private static final long FREE_BYTES = 16 << 10;
+
     private final Queue<ByteBuffer> frames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -23,11 +27,15 @@ final class Outbox {
     private final Traffic traffic;
     private final long connectedBytes;
     private final Runnable connect;
+    private final Budget.Claim heap;
+    private long chargedBytes;
 
     private volatile @Nullable Stream stream;
 
+    /// @param heap is charged for the frames that the connection has not taken
     /// @param connect runs when frames are waiting and there is no connection
-    Outbox(EventLoop thread, Lane lane, Traffic traffic, Runnable connect) {
+    Outbox(EventLoop thread, Lane lane, Traffic traffic, Budget.Claim heap, Runnable connect) {
+        this.heap = heap;
         this.thread = thread;
         this.traffic = traffic;
         this.connectedBytes = lane == Lane.VOTES ? 4 << 20 : 16 << 20;
@@ -40,7 +48,9 @@ final class Outbox {
 
     /// The limit is tested before the frame is added, so that the largest frame fits an empty queue.
     void offer(ByteBuffer frame) {
-        if (queuedBytes.get() >= (stream == null ? UNCONNECTED_BYTES : connectedBytes)) {
+        long waiting = queuedBytes.get();
+        if (waiting >= (stream == null ? UNCONNECTED_BYTES : connectedBytes)
+                || (waiting + frame.capacity() > FREE_BYTES && !heap.share().hasRoomFor(0))) {
             traffic.droppedMessages.increment();
             return;
         }
@@ -71,6 +81,7 @@ final class Outbox {
     void detach() {
         stream = null;
         while (take() != null) traffic.droppedMessages.increment();
+        charge();
     }
 
     /// Lets go of the connection, when the next one is expected at once.
@@ -86,6 +97,7 @@ final class Outbox {
     private void drain() {
         Stream open = stream;
         if (open == null) {
+            charge();
             if (hasFrames()) connect.run();
             return;
         }
@@ -98,11 +110,18 @@ final class Outbox {
             messages++;
             bytes += frame.limit();
         }
+        charge();
         open.unsent(queuedBytes.get());
         if (messages == 0) return;
         open.connection().flush();
         traffic.sentMessages.add(messages);
         traffic.sentBytes.add(bytes);
+    }
+
+    private void charge() {
+        long bytes = Math.max(0, queuedBytes.get() - FREE_BYTES);
+        if (bytes != chargedBytes) heap.resize(bytes);
+        chargedBytes = bytes;
     }
 
     private @Nullable ByteBuffer take() {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.flow.SharedRoom;
 import meridian.protocol.message.Lane;
 
@@ -63,7 +64,13 @@ final class RemoteGateway {
 
     /// Takes a new stream, on its connection's thread, in place of any that the lane had.
     synchronized void attach(Lane lane, Stream stream, EventLoop thread) {
-        var outbox = new Outbox(thread, lane, endpoint.traffic(lane), () -> {});
+        // Its stream charges what a gateway leaves unread.
+        var outbox = new Outbox(
+                thread,
+                lane,
+                endpoint.traffic(lane),
+                Budget.unbounded().newShare().newClaim(),
+                () -> {});
         outbox.attach(stream);
         for (var frames = waiting.iterator(); frames.hasNext(); ) {
             Waiting next = frames.next();

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import meridian.client.ClientSettings;
 import meridian.protocol.crypto.SignatureScheme;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
@@ -30,8 +31,55 @@ public record Environment(
         Executor helper,
         Network network,
         GatewayStore store,
+        Heap heap,
         WitnessPool witnesses,
         RandomGenerator random) {
+    /// A gateway's shares of its process's heap.
+    ///
+    /// @param queue for the operations that it has accepted and not yet indexed
+    /// @param cache for what it keeps only to save a question
+    public record Heap(Budget.Share queue, Budget.Share cache) implements AutoCloseable {
+        public Heap(Budget queues, Budget caches) {
+            this(queues.newShare(), caches.newShare());
+        }
+
+        @Override
+        public void close() {
+            queue.close();
+            cache.close();
+        }
+    }
+
+    /// With no bound on its heap.
+    public Environment(
+            Genesis genesis,
+            Roster roster,
+            List<Handover> handovers,
+            SignatureScheme scheme,
+            int bank,
+            ClientSettings settings,
+            Loop loop,
+            Executor helper,
+            Network network,
+            GatewayStore store,
+            WitnessPool witnesses,
+            RandomGenerator random) {
+        this(
+                genesis,
+                roster,
+                handovers,
+                scheme,
+                bank,
+                settings,
+                loop,
+                helper,
+                network,
+                store,
+                new Heap(Budget.unbounded(), Budget.unbounded()),
+                witnesses,
+                random);
+    }
+
     /// For logs.
     public String bankName() {
         return roster.nameOfBank(bank);

@@ -86,6 +86,7 @@ public final class Receipts {
     public void review() {
         long now = loop.nanoTime();
         if (!waiting.isEmpty() && soonestNanos - now <= 0) expire(now);
+        if (ahead.isEmpty() && waiting.isEmpty()) proven.trim(0);
         if (ahead.isEmpty()) return;
         var due = new ArrayList<Want>();
         ahead.removeIf(want -> (!early.holds(want.height) || want.deadlineNanos - now <= 0) && due.add(want));

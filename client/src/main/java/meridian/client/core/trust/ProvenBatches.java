@@ -3,6 +3,7 @@ package meridian.client.core.trust;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.OperationProof;
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public final class ProvenBatches {
     private static final int MAX_BATCHES = 256;
     private static final int MAX_BYTES = 1 << 20;
+
+    /// With the tree that its first receipt builds.
+    private static final long HEAP_PER_BYTE = 4;
+
+    private static final long HEAP_PER_BATCH = 2048;
 
     public static final class Proven {
         private final Batch batch;
@@ -37,7 +43,14 @@ public final class ProvenBatches {
     }
 
     private final ArrayDeque<Proven> recent = new ArrayDeque<>();
+    private final Budget.Share share;
+    private final Budget.Claim heap;
     private int bytes;
+
+    public ProvenBatches(Budget.Share share) {
+        this.share = share;
+        heap = share.newClaim();
+    }
 
     public static boolean holds(BatchProof proof, long height, int index) {
         int within = index - proof.result().firstIndex();
@@ -50,9 +63,18 @@ public final class ProvenBatches {
         var proven = new Proven(batch, proof, anchor);
         recent.addFirst(proven);
         bytes += batch.sizeBytes();
-        while (recent.size() > MAX_BATCHES || bytes > MAX_BYTES)
-            bytes -= recent.removeLast().batch.sizeBytes();
+        trim(1);
         return proven;
+    }
+
+    /// Lets the oldest go until the process has room for the rest, but keeps at least so many.
+    public void trim(int kept) {
+        while (true) {
+            heap.resize(HEAP_PER_BYTE * bytes + HEAP_PER_BATCH * recent.size());
+            if (recent.size() <= kept || (recent.size() <= MAX_BATCHES && bytes <= MAX_BYTES && share.hasRoomFor(0)))
+                return;
+            bytes -= recent.removeLast().batch.sizeBytes();
+        }
     }
 
     public @Nullable Proven find(long height, int index) {
@@ -65,5 +87,6 @@ public final class ProvenBatches {
     public void clear() {
         recent.clear();
         bytes = 0;
+        heap.release();
     }
 }

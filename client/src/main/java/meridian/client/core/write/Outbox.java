@@ -111,6 +111,11 @@ public final class Outbox {
         return queuedOperations;
     }
 
+    /// Those that are queued or in flight.
+    long openOperations() {
+        return (long) queuedOperations + inFlightOperations;
+    }
+
     /// Call at every tick. It turns away the newest of a queue that the ledger would take too long to certify, since a
     /// steep overload fills the queue before it shows.
     void tick(Callers callers) {
@@ -119,7 +124,7 @@ public final class Outbox {
         boolean knowsRate = now - landedNanos < SHED_AFTER_NANOS && now - landingSinceNanos >= SHED_AFTER_NANOS / 2;
         if (!knowsRate || queued.isEmpty() || now - queued.element().begunNanos() < SHED_AFTER_NANOS) return;
         var shed = new ArrayDeque<Parcel>();
-        long excess = limit.excess((long) queuedOperations + inFlightOperations, now);
+        long excess = limit.excess(openOperations(), now);
         while (!queued.isEmpty()
                 && !queued.getLast().isInTurn()
                 && excess >= queued.getLast().count()) {
@@ -142,7 +147,7 @@ public final class Outbox {
     /// Whether a new write must be refused as overloaded.
     boolean isBackedUp() {
         limit.running(loop.nanoTime());
-        return limit.refuses(isOverdue(), (long) queuedOperations + inFlightOperations, loop.nanoTime());
+        return limit.refuses(isOverdue(), openOperations(), loop.nanoTime());
     }
 
     /// Whether something has waited for so long that more would only wait longer: for the window, or for its turn

@@ -15,6 +15,7 @@ import meridian.client.core.trust.Fitness;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.write.Admission.Denial;
+import meridian.protocol.flow.Budget;
 import org.jspecify.annotations.Nullable;
 
 /// What becomes of each submission: it is admitted, forwarded to the writer, waits, or is turned away.
@@ -33,6 +34,9 @@ public final class Writes {
 
     private static final String RESTARTED = "restarted";
 
+    /// In its parcel, among the open ids and in the frame to the members.
+    private static final long BYTES_OF_AN_OPERATION = 200;
+
     private record Held(Submission submission, long untilNanos) {}
 
     private final Environment environment;
@@ -42,6 +46,7 @@ public final class Writes {
     private final Consumer<Submission> forward;
     private final Callers callers;
     private final Refusals refusals;
+    private final Budget.Claim heap;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
     private Turns turns = new Turns();
     private boolean isReleasePlanned;
@@ -60,6 +65,7 @@ public final class Writes {
         this.tenure = tenure;
         this.fitness = fitness;
 
+        heap = environment.heap().queue().newClaim();
         callers = new Callers(environment.loop(), this::whyUnanswered);
         refusals = new Refusals(environment, certificates, floor, nodes, callers, tenure::seemsAlone);
     }
@@ -104,6 +110,7 @@ public final class Writes {
     void tick() {
         turns.forgetDepartedCallers();
         refusals.tick();
+        weigh();
 
         if (!isReleasePlanned) release();
     }
@@ -113,7 +120,9 @@ public final class Writes {
     private void release() {
         isReleasePlanned = false;
         int done = 0;
-        while (done < RELEASED_PER_TURN && !held.isEmpty() && (denial() == null || isDue(held.element()))) {
+        while (done < RELEASED_PER_TURN
+                && !held.isEmpty()
+                && (denial(held.element().submission) == null || isDue(held.element()))) {
             Submission submission = held.remove().submission;
             if (isAdmitting()) admitWithFollowers(submission);
             callers.update(submission);
@@ -198,7 +207,8 @@ public final class Writes {
     /// One that would be turned away on old news waits until there has been time for new, and all later ones behind it.
     private void admit(Submission submission) {
         if (tenure.state() != WRITING) forward.accept(submission);
-        else if (held.isEmpty() && !(fitness.hasJustWoken() && isFull())) admitWithFollowers(submission);
+        else if (held.isEmpty() && !(fitness.hasJustWoken() && lacksRoomFor(submission)))
+            admitWithFollowers(submission);
         else held.add(new Held(submission, fitness.lookingUntilNanos()));
     }
 
@@ -216,7 +226,7 @@ public final class Writes {
 
     /// One whose turn has not come waits, unless nothing new is accepted anyway.
     private List<Submission> admitInTurn(Submission submission) {
-        Denial denial = denial();
+        Denial denial = denial(submission);
         boolean isItsTurn = turns.hasCome(callers.finished().turnOf(submission));
         if (denial != null) turnAwayThoseOutOfTurn(denial);
         if (tenure.state() != WRITING) return List.of();
@@ -244,6 +254,7 @@ public final class Writes {
         }
         try {
             Admission.admit(environment.store(), tenure, submission, told);
+            weigh();
             if (submission.awaitsProof()) refusals.prove(submission);
             return true;
         } catch (DamagedIndexException e) {
@@ -263,12 +274,21 @@ public final class Writes {
         return Denial.unknown(reason, tenure.state() == WRITING && !tenure.mayBeSuperseded() && refusals.canBeProven());
     }
 
-    private @Nullable Denial denial() {
+    private @Nullable Denial denial(Submission submission) {
         // To sign is always safe, and is the quickest look: if another gateway has taken over, the batch is void.
-        if (!isFull() && (fitness.hasQuorum() || fitness.hasJustWoken())) return null;
+        if (!lacksRoomFor(submission) && (fitness.hasQuorum() || fitness.hasJustWoken())) return null;
         if (!fitness.hasQuorum()) return refusal(Reasons.NO_QUORUM);
         if (isDisabled()) return Denial.unknown(Reasons.CHAIN_STUCK, false);
         return refusal(Reasons.OVERLOADED);
+    }
+
+    private void weigh() {
+        heap.resize(BYTES_OF_AN_OPERATION
+                * (tenure.outbox().openOperations() + tenure.chain().unindexedOperations()));
+    }
+
+    private boolean lacksRoomFor(Submission submission) {
+        return isFull() || !environment.heap().queue().hasRoomFor(BYTES_OF_AN_OPERATION * submission.size());
     }
 
     private boolean isFull() {
