@@ -60,7 +60,6 @@ final class Desk implements Credits.Listener {
 
     private static final int OVERDUE_AT_ONCE = 64;
     private static final String DUPLICATE = "AM05";
-    private static final String TOO_LATE = "TM01";
     private static final String NO_SUCH_ACCOUNT = "AC03";
 
     private final Gateway gateway;
@@ -347,7 +346,6 @@ final class Desk implements Credits.Listener {
     /// It leaves the inbox, and waits for its payer to use the id.
     private void lapse(Case offer) {
         if (!weigh(offer, credits.fatesOf(offer.ticket.id())) && offer.fate != null) return;
-        if (held.contains(offer)) notary.reject(offer, TOO_LATE);
         putAway(offer);
         offer.isOverdue = true;
         if (!offer.isAdmitted && !offer.isKnownToSystem()) {

@@ -25,7 +25,7 @@ public interface FateStore extends AutoCloseable {
     /// At most one for each paying bank.
     List<Fate> fatesOf(UUID id);
 
-    /// The first [#MOST_OF_A_NAME] in the ledger's order.
+    /// The first [#MOST_OF_A_NAME] of each paying bank, so that none can hide another's.
     List<Fate> fatesNamed(long name);
 
     void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.client.Reasons;
+import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.StatusRequest;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /// @param from the account that paid or would have, or null if that is not known
 /// @param to the account that was credited, or null
 /// @param isSealed whether it comes from a message
-/// @param isContradicted whether another of the message's identifiers is of another payment
+/// @param doubt null unless another of the message's identifiers is of another payment, or its payer has more payments
+///     of that name than were read
 record Leg(
         int payer,
         UUID id,
@@ -35,7 +37,7 @@ record Leg(
         Verdict verdict,
         Original.Place place,
         boolean isSealed,
-        boolean isContradicted) {
+        @Nullable Obstacle doubt) {
     private static final Original.Place NOWHERE = new Original.Place(0, 0);
     private static final Verdict FORGOTTEN = Verdict.pending(Reasons.ID_EXPIRED);
 
@@ -52,13 +54,13 @@ record Leg(
                 fate.verdict(),
                 fate.place(),
                 fate.isSealed(),
-                false);
+                null);
     }
 
     /// Of this bank's own id.
     static Leg of(Stored own, Verdict verdict, int bank) {
         if (!(own.operation() instanceof Operation.Transfer sent))
-            return new Leg(bank, own.id(), -1, 0, null, null, verdict, own.place(), true, false);
+            return new Leg(bank, own.id(), -1, 0, null, null, verdict, own.place(), true, null);
         AccountId credited = own.outcome().isApplied() ? sent.to() : null;
         return new Leg(
                 bank,
@@ -70,25 +72,25 @@ record Leg(
                 verdict,
                 own.place(),
                 true,
-                false);
+                null);
     }
 
     static Leg ofOpenOffer(int payer, UUID id, int payee, long amount) {
         return new Leg(
-                payer, id, payee, amount, null, null, Verdict.pending(StatusRequest.NOT_SETTLED), NOWHERE, true, false);
+                payer, id, payee, amount, null, null, Verdict.pending(StatusRequest.NOT_SETTLED), NOWHERE, true, null);
     }
 
     /// Of an id of this bank that is behind its horizon.
     static Leg ofForgotten(int bank, UUID id) {
-        return new Leg(bank, id, -1, 0, null, null, FORGOTTEN, NOWHERE, true, false);
+        return new Leg(bank, id, -1, 0, null, null, FORGOTTEN, NOWHERE, true, null);
     }
 
     boolean isForgotten() {
         return verdict.equals(FORGOTTEN);
     }
 
-    Leg contradicted() {
-        return new Leg(payer, id, payee, amount, from, to, verdict, place, isSealed, true);
+    Leg inDoubt(Obstacle why) {
+        return new Leg(payer, id, payee, amount, from, to, verdict, place, isSealed, why);
     }
 
     boolean isPaid() {

@@ -38,6 +38,8 @@ final class Notices {
         final Ticket.Ref shown;
         /// Whether the last write to the spool has succeeded.
         CompletableFuture<Boolean> saving;
+        /// Completes once a poll can get it.
+        final CompletableFuture<Void> listed = new CompletableFuture<>();
 
         Held(Spool.Item item, Ticket.Ref shown, boolean isSaved) {
             this.item = item;
@@ -55,6 +57,7 @@ final class Notices {
     private final Tray tray;
     private final Unreadable unreadable;
     private final Room room;
+    private final ReturnedPayments originals;
     private final Map<Ticket.Ref, Held> held = new LinkedHashMap<>();
     private final Map<Ticket.Ref, Set<Held>> byShown = new HashMap<>();
     /// By what the inbox called them.
@@ -70,6 +73,7 @@ final class Notices {
         this.unreadable = unreadable;
         custody = new Custody(gateway, loop, spool);
         room = new Room(gateway, MAX_BYTES);
+        originals = new ReturnedPayments(gateway, loop);
     }
 
     /// Takes up what an earlier life has left.
@@ -100,7 +104,7 @@ final class Notices {
         }
         if (!known.saving.isDone()) return;
         if (!known.saving.join()) known.saving = spool.put(known.item, letter);
-        var _ = known.saving.thenAccept(isSaved -> {
+        var _ = known.saving.thenAcceptBoth(known.listed, (isSaved, _) -> {
             if (isSaved) loop.post(() -> line.reply(noted(ref, Reach.IN_INBOX)));
         });
     }
@@ -146,7 +150,10 @@ final class Notices {
         held.put(item.ref(), one);
         byShown.computeIfAbsent(one.shown, _ -> LinkedHashSet.newLinkedHashSet(1))
                 .add(one);
-        tray.add(item.ref(), told, () -> acknowledged(one.shown));
+        var _ = originals.check(told).thenAccept(checked -> {
+            if (one.equals(held.get(item.ref()))) tray.add(item.ref(), checked, () -> acknowledged(one.shown));
+            one.listed.complete(null);
+        });
         return one;
     }
 

@@ -4,13 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.core.Gateway;
+import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.agent.CutOver;
@@ -59,7 +62,7 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
                                 .map(leg -> quoted.placeInLedger().stream().allMatch(leg.place()::equals)
                                                 && (derived.isEmpty() || agreesWithText(leg, quoted, byText))
                                         ? leg
-                                        : leg.contradicted())));
+                                        : leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS))));
     }
 
     /// A place alone is weak, since a sender's own `ClrSysRef` may look like one, so a `TxId` beside it must be
@@ -88,11 +91,22 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
                 .thenComposeAsync(newest -> credits.onceRead(newest, timeout), loop::post)
                 .thenApplyAsync(
                         _ -> Stream.concat(
-                                        ids.stream().flatMap(id -> credits.fatesOf(id).stream()),
-                                        isTxId ? credits.fatesAliased(ids.getFirst()).stream() : Stream.of())
-                                .map(fate -> Leg.of(fate, gateway.bank()))
+                                        ids.stream()
+                                                .flatMap(id -> credits.fatesOf(id).stream())
+                                                .map(fate -> Leg.of(fate, gateway.bank())),
+                                        isTxId ? aliased(ids.getFirst()) : Stream.of())
                                 .toList(),
                         loop::post);
+    }
+
+    private Stream<Leg> aliased(UUID alias) {
+        List<Fate> fates = credits.fatesAliased(alias);
+        Map<Integer, Long> counts = fates.stream().collect(Collectors.groupingBy(Fate::payer, Collectors.counting()));
+        return fates.stream()
+                .map(fate -> Leg.of(fate, gateway.bank()))
+                .map(leg -> counts.getOrDefault(leg.payer(), 0L) < FateStore.MOST_OF_A_NAME
+                        ? leg
+                        : leg.inDoubt(Obstacle.AMBIGUOUS_ORIGINAL));
     }
 
     private CompletableFuture<List<Leg>> at(Original.Place place, Source source, Duration timeout) {

@@ -176,10 +176,12 @@ final class Returns {
             return credits.stream().filter(each -> obstacleTo(each) == null).toList();
         }
 
+        /// One of a list that was cut also stands for the unread ones of its bank. So all of that list fit
+        /// unless the bank does not, and none is chosen.
         private @Nullable Obstacle obstacleTo(Leg paid) {
-            return paid.isContradicted()
-                    ? Obstacle.CONFLICTING_IDENTIFIERS
-                    : sent.obstacleTo(paid.credit(), request.translator);
+            if (paid.doubt() == Obstacle.AMBIGUOUS_ORIGINAL)
+                return sent.parties().obstacleToBank(paid.payer(), request.translator);
+            return paid.doubt() != null ? paid.doubt() : sent.obstacleTo(paid.credit(), request.translator);
         }
 
         private CompletableFuture<Optional<Obstacle>> obstacle(List<Leg> credits) {

@@ -106,10 +106,15 @@ final class RocksFates implements FateStore {
         return access(open -> {
             var fates = new ArrayList<Fate>();
             try (RocksIterator rows = open.newIterator()) {
-                for (rows.seek(prefix); rows.isValid() && fates.size() < MOST_OF_A_NAME; rows.next()) {
-                    if (Arrays.mismatch(prefix, rows.key()) != prefix.length) break;
-                    fates.add(Reader.decode(rows.value(), Fate::read));
+                rows.seek(prefix);
+                for (int ofPayer = 0; rows.isValid() && Arrays.mismatch(prefix, rows.key()) == prefix.length; ) {
+                    Fate fate = Reader.decode(rows.value(), Fate::read);
+                    ofPayer = !fates.isEmpty() && fates.getLast().payer() == fate.payer() ? ofPayer + 1 : 1;
+                    fates.add(fate);
+                    if (ofPayer < MOST_OF_A_NAME) rows.next();
+                    else rows.seek(keyOf(name, fate.payer() + 1, 0, 0));
                 }
+
                 rows.status();
             }
             return fates;
@@ -122,11 +127,17 @@ final class RocksFates implements FateStore {
     }
 
     private static byte[] keyOf(Named named) {
-        byte[] place = ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
-                .putLong(named.fate().height())
-                .putInt(named.fate().index())
+        Fate fate = named.fate();
+        return keyOf(named.name(), fate.payer(), fate.height(), fate.index());
+    }
+
+    private static byte[] keyOf(long name, int payer, long height, int index) {
+        byte[] rest = ByteBuffer.allocate(Long.BYTES + 2 * Integer.BYTES)
+                .putInt(payer)
+                .putLong(height)
+                .putInt(index)
                 .array();
-        return prefixOf(named.name()).raw(place).toBytes();
+        return prefixOf(name).raw(rest).toBytes();
     }
 
     @Override

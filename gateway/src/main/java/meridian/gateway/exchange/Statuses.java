@@ -156,7 +156,9 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
             boolean mayMeanCover = announcement.contains(leg)
                     && !request.isAbout(Kind.PAYMENT)
                     && request.original().placeInLedger().isEmpty();
-            if (fitting.size() > 1 || mayMeanCover) return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
+            boolean isCut = legs.stream().anyMatch(each -> each.doubt() == Obstacle.AMBIGUOUS_ORIGINAL);
+            if (fitting.size() > 1 || mayMeanCover || isCut)
+                return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
             Verdict verdict = leg.verdict();
             if (!verdict.isRejection() || !request.mayLackUetr())
                 return request.answer(leg.id(), verdict, leg.place(), "");
@@ -174,7 +176,9 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
             Original quoted = request.original();
 
             AccountId from = leg.from();
-            if (leg.isContradicted() || (from != null && request.namesAnotherThan(from, translator)))
+            Obstacle doubt = leg.doubt();
+            if (doubt != null) return doubt.label();
+            if (from != null && request.namesAnotherThan(from, translator))
                 return Obstacle.CONFLICTING_IDENTIFIERS.label();
             // The bank's own rejection holds for any amount, since the id is used up.
             boolean isOwnRejection = leg.payer() == bank && leg.verdict().isRejection() && !sides.mayBeOthers();

@@ -20,11 +20,8 @@ public record ReturnParties(
     @Nullable
     Obstacle obstacleTo(Return.Credit credit, Translator translator) {
         int payer = credit.from().bank();
-        if (receiver != null ? translator.bankOf(receiver) != payer : isAtAnotherThan(payer, creditor, translator))
-            return Obstacle.NOT_THE_PAYING_BANK;
-        // The payer may have passed the payment on. An InstdAgt says so.
-        if (receiver == null && isAtAnotherThan(payer, formerDebtor, translator))
-            return Obstacle.CONFLICTING_IDENTIFIERS;
+        Obstacle why = obstacleToBank(payer, translator);
+        if (why != null) return why;
         for (Customer recipient : List.of(creditor, formerDebtor)) {
             AccountId named = accountOf(recipient, receiver, payer, translator);
             if (named != null && !named.equals(credit.from())) return Obstacle.NOT_THE_PAYING_ACCOUNT;
@@ -32,6 +29,16 @@ public record ReturnParties(
         }
         AccountId debited = accountOf(debtor, sender, credit.to().bank(), translator);
         return debited == null || debited.equals(credit.to()) ? null : Obstacle.CONFLICTING_IDENTIFIERS;
+    }
+
+    /// Null unless it is for another bank than this.
+    public @Nullable Obstacle obstacleToBank(int payer, Translator translator) {
+        if (receiver != null ? translator.bankOf(receiver) != payer : isAtAnotherThan(payer, creditor, translator))
+            return Obstacle.NOT_THE_PAYING_BANK;
+        // The payer may have passed the payment on. An InstdAgt says so.
+        if (receiver == null && isAtAnotherThan(payer, formerDebtor, translator))
+            return Obstacle.CONFLICTING_IDENTIFIERS;
+        return null;
     }
 
     /// Null unless it names a recipient whom the directory does not have.

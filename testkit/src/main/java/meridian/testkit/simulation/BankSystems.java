@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import meridian.client.Await;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -200,6 +201,17 @@ public final class BankSystems {
 
     /// Gives `then` the status, unless the gateway dies first. So do all the calls here.
     public void send(SimGateway gateway, Offer offer, String pacs008, Duration timeout, Consumer<Pacs002.Entry> then) {
+        send(gateway, offer, pacs008, UnaryOperator.identity(), timeout, then);
+    }
+
+    /// The same, at a gateway whose directory may now give something else.
+    void send(
+            SimGateway gateway,
+            Offer offer,
+            String pacs008,
+            UnaryOperator<meridian.gateway.iso.Payment> listed,
+            Duration timeout,
+            Consumer<Pacs002.Entry> then) {
         agreement.made(offer);
         Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1).recast();
         if (Kind.of(posted.document().messages().getFirst().version()) == Kind.BANK_TRANSFER) agreement.accepted(offer);
@@ -207,7 +219,10 @@ public final class BankSystems {
                 gateway,
                 life -> {
                     var payments = translator(life.core, life.loop)
-                            .translate(posted.document().messages());
+                            .translate(posted.document().messages())
+                            .stream()
+                            .map(listed)
+                            .toList();
                     return life.exchange()
                             .pay(life.settler(), payments, posted.cuttings(), Await.DEFAULT, timeout)
                             .thenApply(settled -> Map.entry(
@@ -302,7 +317,7 @@ public final class BankSystems {
                 sent -> then.accept(sent.reach()));
     }
 
-    private String agent(int bank) {
+    String agent(int bank) {
         return "<FinInstnId><Othr><Id>bank:%s</Id></Othr></FinInstnId>"
                 .formatted(consortium.roster().nameOfBank(bank));
     }

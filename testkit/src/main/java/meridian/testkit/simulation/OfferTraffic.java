@@ -1,5 +1,6 @@
 package meridian.testkit.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -17,6 +18,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
+import org.jspecify.annotations.Nullable;
 
 /// Two banks offer payments to a third, often the same one at the same moment. Every system calls any of its bank's
 /// gateways, and the payee's answers each copy of an offer afresh, late or never. An [Agreement] checks all that they
@@ -38,6 +40,7 @@ public final class OfferTraffic {
     private final Map<Offer, String> openAtPayer = new LinkedHashMap<>();
     private final Map<Ticket.Ref, Ticket> openAtPayee = new LinkedHashMap<>();
     private final Map<String, Long> polls = new HashMap<>();
+    private @Nullable Meddling meddling;
     private boolean isFinishing;
     private boolean isFinished;
     private int made;
@@ -53,6 +56,11 @@ public final class OfferTraffic {
         var _ = banks.get(PAYEE).addSpare();
         offerNext();
         repeatWhatIsOpen();
+    }
+
+    /// Adds [Meddling], with draws of its own.
+    public void meddle(Dice own) {
+        meddling = new Meddling(consortium, systems, own, this::anyGateway);
     }
 
     /// Has a node lose, change and repeat what it relays.
@@ -84,6 +92,7 @@ public final class OfferTraffic {
                         || !consortium.checker().isWithinFaultModel());
         isFinished = true;
         systems.agreement().requireLedgerExplained();
+        if (meddling != null) meddling.requireOnlyThePayeePaid();
         systems.restitution().requireLedgerExplained();
         return paid;
     }
@@ -161,6 +170,10 @@ public final class OfferTraffic {
             case Delivery.Offered offer -> {
                 Ticket ticket = offer.ticket();
                 openAtPayee.put(ticket.ref(), ticket);
+                if (meddling != null && !isFinishing)
+                    meddling.with(
+                            new Offer(ticket.payer(), ticket.id()),
+                            new String(offer.xml().array(), UTF_8));
                 boolean isIgnored = ticket.id().getLeastSignificantBits() % 8 == 0;
                 if (isIgnored) return;
                 String code = dice.chance(0.75) ? "" : "AC04";

@@ -5,7 +5,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.FateStore;
 
@@ -37,7 +39,10 @@ final class SimFates implements FateStore {
         return byName.stream()
                 .filter(each -> each.name() == name)
                 .map(Named::fate)
-                .limit(MOST_OF_A_NAME)
+                .collect(Collectors.groupingBy(Fate::payer, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(ofPayer -> ofPayer.stream().limit(MOST_OF_A_NAME))
                 .toList();
     }
 

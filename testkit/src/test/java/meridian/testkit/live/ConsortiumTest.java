@@ -4,6 +4,7 @@ import static meridian.testkit.live.LiveCluster.eventually;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,6 +55,12 @@ class ConsortiumTest {
                                 "pay Oak-1 Elm-1 2.00 --id " + new UUID(1, 1) + " --receipt",
                                 root.resolve("after.json"))
                         == 0);
+
+        String report = Launcher.run("day", "report", "Oak-1", "--format", "camt.052", "--dir", root.resolve("Oak"))
+                .succeeded();
+        assertTrue(
+                report.contains("R1</MsgId>") && report.contains("R1</Id>"),
+                "no report from before the ceremony has its ids: " + report);
 
         for (String receipt : List.of("before.json", "after.json")) {
             assertEquals(

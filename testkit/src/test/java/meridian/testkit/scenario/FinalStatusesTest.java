@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.act.Change;
@@ -18,7 +20,10 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.OfferTraffic;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Dice;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A message gets a final status only for a cause that holds, and a request for one always gets an answer.
 class FinalStatusesTest {
@@ -80,12 +85,57 @@ class FinalStatusesTest {
         consortium.runFor(Duration.ofMillis(1));
         payee.wipe();
 
-        for (String name : List.of("X", "Y", "Z")) {
-            var _ = systems.giveBack(spare, new Part(PAYEE, original, name, 6), LONG, heard::add);
-        }
+        consortium.bank(PAYEE).switchTo(spare);
+        SimGateway slow = consortium.bank(PAYEE).addSpare();
+        consortium.runFor(Duration.ofSeconds(10));
+
+        var _ = systems.giveBack(slow, new Part(PAYEE, original, "first", 6), LONG, heard::add);
+        consortium.runFor(Duration.ofMillis(500));
+        var _ = systems.giveBack(spare, new Part(PAYEE, original, "second", 6), LONG, heard::add);
+        consortium.runFor(Duration.ofSeconds(5));
+        slow.pause();
+        consortium.runFor(Duration.ofSeconds(4));
+        slow.resume();
 
         assertEquals(
-                List.of("", "AM09", "AM09"),
-                Stream.of(next(), next(), next()).map(Verdict::code).sorted().toList());
+                List.of("", "AM09"),
+                Stream.of(next(), next()).map(Verdict::code).sorted().toList());
+    }
+
+    /// The payer's clock is behind, so it is still waiting when the payee's gateway first sees the offer.
+    @Test
+    void anOfferThatArrivesLateIsNotSaidToBeRejectedByItsPayee() {
+        var _ = send(1);
+        assertEquals(Verdict.PAID, next());
+        payer.setClockError(Duration.ofSeconds(-30));
+        var reasons = new TreeSet<String>();
+        for (int i = 0; i < 10; i++) {
+            var offer = new Offer(0, consortium.bank(0).newId());
+            String message = systems.pacs008(offer, PAYEE, 1);
+            consortium.runFor(Duration.ofMillis(7000 + 20 * i));
+            systems.send(payer, offer, message, LONG, status -> heard.add(status.verdict()));
+            reasons.add(next().detail());
+        }
+
+        reasons.remove("too_late_to_ask");
+        assertEquals(Set.of("payee_silent"), reasons);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void statusesAndConsentHoldWhileBanksMeddleAndGatewaysAreLost(long seed) {
+        var dice = new Dice(seed);
+        var traffic = new OfferTraffic(consortium, dice.fork());
+        traffic.meddle(dice.fork());
+        var _ = consortium.bank(0).addSpare();
+
+        for (SimGateway lost :
+                dice.some(2, List.of(payer, payee, consortium.bank(2).gateway()))) {
+            consortium.runFor(dice.millis(8000, 12_000));
+            lost.wipe();
+            lost.start();
+        }
+
+        assertTrue(traffic.finish() > 10);
     }
 }

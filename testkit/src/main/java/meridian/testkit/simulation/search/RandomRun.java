@@ -33,6 +33,11 @@ public final class RandomRun {
     /// And for those in which two banks offer payments to a third.
     private static final Map<Integer, Integer> OFFERS_REMAINDER_BY_DIVISOR = Map.of(26, 4, 27, 1);
 
+    /// And for those in which they also meddle with the offers.
+    private static final int MEDDLING_EVERY = 29;
+
+    private static final int MEDDLING_REMAINDER = 20;
+
     private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
     private static final double SHARE_WITH_DUELS = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
@@ -45,6 +50,7 @@ public final class RandomRun {
     private final boolean rushed;
     private final boolean sendsMessages;
     private final boolean makesOffers;
+    private final boolean meddles;
     private final Dice dice;
     private final Consortium consortium;
     private final Traffic traffic;
@@ -56,8 +62,10 @@ public final class RandomRun {
         duelling = new Dice(Long.reverse(seed)).fork();
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
         sendsMessages = seed % MESSAGES_EVERY == MESSAGES_REMAINDER;
-        makesOffers = OFFERS_REMAINDER_BY_DIVISOR.entrySet().stream()
-                .anyMatch(each -> seed % each.getKey() == each.getValue());
+        meddles = seed % MEDDLING_EVERY == MEDDLING_REMAINDER;
+        makesOffers = meddles
+                || OFFERS_REMAINDER_BY_DIVISOR.entrySet().stream()
+                        .anyMatch(each -> seed % each.getKey() == each.getValue());
         rushed = extended && extras.chance(SHARE_OF_EXTENDED_WITH_RUSH);
         consortium = Setups.draw(seed, dice, rushed ? Rush.BANKS : 0, extended && extras.nextBoolean());
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
@@ -112,6 +120,7 @@ public final class RandomRun {
 
     private OfferTraffic startOffers() {
         var offers = new OfferTraffic(consortium, extras.fork());
+        if (meddles) offers.meddle(extras.fork());
         stage.repeat(
                 () -> extras.millis(500, 4000), () -> stage.forAWhile(offers.makeLie(extras.pick(stage.unreliable()))));
         return offers;
