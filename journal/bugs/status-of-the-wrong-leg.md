@@ -6,7 +6,7 @@
 
 **Cause.** Whichever single use of the id existed was reported, whatever its banks and direction. An open offer was no leg, and an unknown `InstdAgt` was none.
 
-**Fix.** `Statuses` gathers all legs, settled or on offer, and keeps those between the request's banks, in the direction that its agents give, and with its amount and currency. It gives a final status only if one is left. Another bank's plain transfer counts only if the request gives more than its id. A request for a return no longer falls back from its `RtrId` to its `MsgId`.
+**Fix.** `Statuses` gathers all legs, settled or on offer, and keeps those between the request's banks, in the direction that its agents give, and with its amount and currency. It gives a final status only if one is left. Another bank's plain transfer, under an id that a message could have, counts only if the request gives more than that.
 
 **Not chosen.** Requiring the direction. A request with only a UETR and an `InstdAgt` is the same bytes for both ways, and the manual and the standard each use it for one. It gets the only leg between the two banks that the gateway knows. That can be the other bank's, if it has sent a message under the same UETR while this bank's own is unsent, or on offer at its other gateway.
 
