@@ -3,7 +3,8 @@
 
 It models the rules, not the code. On an upgraded ledger, release 3.0.0 and the present one take turns at each bank
 until the cut-over, and a gateway may learn of that late. Exits with 0 if the rules hold, and each weakening
-breaks them.
+breaks them. It covers ids, banks and the cut-over. The names in a seal, which find a copy that has lost an identifier,
+are left to CopiesTest.
 
 Usage: identity.py [HISTORIES]
 """
@@ -50,6 +51,8 @@ WEAKENINGS = {
     "date": "the cut-over ignores the date",
     "own-old": "the cut-over holds no UETR of an agent that the bank had won",
     "no-uetr": "the cut-over is as lenient with no UETR",
+    "under-way": "the cut-over holds such a UETR only if it is surely older",
+    "weekend": "the cut-over holds a flagged duplicate only up to the next day",
     "start": "before the cut-over a bank pays what 1.0.0 or 2.0.0 may have paid",
     "own-flag": "the cut-over ignores the duplicate flag",
     "pause": "the cut-over treats a bank's own agents as it does others",
@@ -237,7 +240,8 @@ class World:
                 or EVER < tx.date() < (time - WEST) // DAY)
 
     def is_flagged_by(self, tx: Tx, time: int) -> bool:
-        return tx.flagged and tx.date() <= time // DAY + 1 and self.without != "own-flag"
+        days = 1 if self.without == "weekend" else 1 + LOOK_BACK
+        return tx.flagged and tx.date() <= time // DAY + days and self.without != "own-flag"
 
     def is_held(self, bank: int, tx: Tx) -> bool:
         is_founders = FOUNDER in tx.debtor and self.former_payer(tx.debtor) == 0 and tx.kind == "uetr"
@@ -248,7 +252,8 @@ class World:
             return False
         was_own = self.former_payer(tx.debtor) == bank and self.without != "pause"
         if was_own and (tx.kind == "uetr" or self.without == "no-uetr"):
-            return not is_founders and self.without != "own-old" and self.is_surely_older(tx, self.cut)
+            may_be_older = tx.stamps()[0] <= self.cut and self.without != "under-way"
+            return not is_founders and self.without != "own-old" and (may_be_older or self.is_surely_older(tx, self.cut))
         stamp = tx.stamp if self.without == "east" else tx.stamps()[0]
         return (self.is_flagged_by(tx, self.cut) or (stamp <= self.cut and self.without != "stamp")
                 or (tx.date() < self.cut // DAY and self.without != "date"))
@@ -292,8 +297,7 @@ class World:
             return "PDNG"
         if tx.flagged and tx.kind == "neither" and self.without != "flag":
             return "PDNG"
-        # Before the cut-over a spare cannot name the other ids. Only a copy that has gained or lost its UETR slips by
-        # then, and release 3.0.0 pays that one even with no race.
+        # Release 3.0.0 pays a copy that has gained or lost its UETR, even with no race.
         if racing is not None and (is_switched or (self.cut is None and racing.gained == tx.gained)):
             used = set(ids)
             if is_switched or self.dice.random() < 0.5:
@@ -351,7 +355,8 @@ class World:
             if not earlier.by_old_rules:
                 return self.finds(tx, first)
         if tx.date() != first.date():
-            return False
+            is_across = earlier.by_old_rules and not later.by_old_rules
+            return is_across and tx.flagged and 0 < tx.date() - first.date() <= LOOK_BACK and self.shows_its_age(later)
         for unaware, other in ((earlier, later), (later, earlier)):
             is_late = self.cut is not None and unaware.tx.stamps()[0] > self.cut
             is_unaware = is_late and unaware.by_old_rules and not unaware.is_of_old_build
@@ -375,11 +380,13 @@ class World:
     def shows_its_age(self, later: Paid) -> bool:
         tx, time = later.tx, self.started if later.by_old_rules else self.cut
         assert time is not None
-        was_flagged = tx.flagged and tx.date() <= time // DAY + 1
+        was_flagged = tx.flagged and tx.date() <= time // DAY + 1 + LOOK_BACK
         if not later.by_old_rules and (tx.kind != "uetr" or self.former_payer(tx.debtor) != later.bank):
             return was_flagged or tx.stamps()[0] <= time or tx.date() < time // DAY
         if tx.kind == "uetr" and FOUNDER in tx.debtor and later.bank == 0:
             return False  # No copy gains a founder's name in these histories.
+        if not later.by_old_rules and tx.stamps()[0] <= time:
+            return True
         return was_flagged or tx.stamps()[1] < time - GRACE or EVER < tx.date() < (time - WEST) // DAY
 
     def check(self, bank: int, tx: Tx, status: str, is_repeated: bool) -> None:
@@ -408,8 +415,10 @@ class World:
         bank = self.former_payer(tx.debtor)
         if bank is None or tx.date() < ((self.cut or self.started or 0) - WEST) // DAY:
             return
-        if self.cut is not None and tx.kind != "uetr" and (tx.stamps()[0] <= self.cut or tx.date() < self.cut // DAY):
-            return  # With no UETR it must show that it is newer than the cut-over.
+        if self.cut is not None and tx.kind != "uetr" and tx.date() < self.cut // DAY:
+            return
+        if self.cut is not None and tx.stamps()[0] <= self.cut and (tx.kind != "uetr" or FOUNDER not in tx.debtor):
+            return  # All but a founder's UETR must show that they are newer than the cut-over.
         self.learn(bank)
         if self.is_payer(bank, tx):
             assert self.send(bank, tx) != "PDNG", "a bank had to pause"

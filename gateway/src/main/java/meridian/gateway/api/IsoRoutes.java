@@ -191,6 +191,7 @@ final class IsoRoutes {
         return new Settler(
                 call.gateway(),
                 call.tenant().saltKeys(),
+                (keys, timeout) -> call.tenant().exchange().earlierPayments(keys, timeout),
                 STARTED_MS,
                 call.tenant().iso().stampZone(),
                 System::nanoTime,

@@ -3,6 +3,7 @@ package meridian.gateway.exchange;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.client.Lineage;
 import meridian.client.ProvenPage;
@@ -17,6 +19,7 @@ import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.exchange.FateStore.Position;
+import meridian.gateway.iso.EarlierPayments;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.port.Loop;
@@ -45,6 +48,8 @@ final class Credits {
 
     private record Waiter(long height, Runnable then) {}
 
+    private record Page(ProvenPage proven, int restarts, Predicate<FeedEntry> isSealed) {}
+
     interface Listener {
         /// A page that ends at this ledger time is about to be read.
         void reading(long timeMs);
@@ -62,6 +67,7 @@ final class Credits {
     private final Loop loop;
     private final FateStore store;
     private final Listener listener;
+    private final SealCheck seals;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
     private Position next = Position.START;
     private long readMs;
@@ -73,6 +79,7 @@ final class Credits {
         this.loop = loop;
         this.store = store;
         this.listener = listener;
+        seals = new SealCheck(gateway);
     }
 
     /// Drops what restart ceremonies may have voided since the store was written, and gives the height from which it
@@ -88,8 +95,11 @@ final class Credits {
         return next.height();
     }
 
-    static boolean isAcceptedCredit(FeedEntry entry) {
-        return entry.payee() && entry.event() == FeedEntry.Event.TRANSFER && Seal.isAccepted(entry.reference());
+    /// Of an entry that it has read.
+    boolean isAcceptedCredit(FeedEntry entry) {
+        return entry.payee()
+                && Seal.isAccepted(entry.reference())
+                && store.fatesOf(entry.id()).contains(Fate.ofCredit(entry, true));
     }
 
     /// Whether it has once reached the end of the feed.
@@ -122,6 +132,14 @@ final class Credits {
     /// The payments from and to this bank that have a UETR, and would have this id without it.
     List<Fate> fatesAliased(UUID alias) {
         return store.fatesNamed(Seal.shortName(alias));
+    }
+
+    /// See [EarlierPayments#under].
+    Map<UUID, UUID> earlierPayments(List<UUID> keys) {
+        var found = new HashMap<UUID, UUID>();
+        for (UUID key : keys)
+            store.lastNamed(Seal.shortName(key), gateway.bank()).ifPresent(paid -> found.put(key, paid.id()));
+        return found;
     }
 
     boolean hasLapsed(Ticket ticket) {
@@ -160,12 +178,16 @@ final class Credits {
         long askedNanos = loop.nanoTime();
         var _ = gateway.post()
                 .feed(next.height(), next.restarts(), PAGE_TIMEOUT)
+                .thenComposeAsync(
+                        page -> seals.of(page.proven().entries(0), PAGE_TIMEOUT)
+                                .thenApply(isSealed -> new Page(page.proven(), page.restarts(), isSealed)),
+                        loop::post)
                 .whenComplete((page, failure) -> loop.post(() -> {
                     if (page == null) {
                         warnIfStuck(failure);
                         loop.after(PAUSE_AFTER_FAILURE, this::ask);
                     } else {
-                        take(page.proven(), page.restarts());
+                        take(page.proven(), page.restarts(), page.isSealed());
                         loop.after(
                                 page.proven().reachesTheEnd()
                                         ? Math.max(0, askedNanos + PACE_NANOS - loop.nanoTime())
@@ -182,23 +204,26 @@ final class Credits {
         LOG.log(Level.WARNING, "the inbox of " + bank + " has not been able to read the feed for a minute: " + failure);
     }
 
-    private void take(ProvenPage page, int restarts) {
+    private void take(ProvenPage page, int restarts, Predicate<FeedEntry> isSealed) {
         var changed = new LinkedHashMap<UUID, List<Fate>>();
         var named = new ArrayList<FateStore.Named>();
         listener.reading(page.timeMs());
         for (FeedEntry entry : page.entries(0)) {
             boolean isTransfer = entry.event() == FeedEntry.Event.TRANSFER;
-            if (isTransfer)
+            boolean hasSeal = isSealed.test(entry);
+            if (hasSeal)
                 Seal.shortNameIn(entry.reference())
-                        .ifPresent(name -> named.add(new FateStore.Named(name, Fate.ofCredit(entry))));
+                        .ifPresent(name -> named.add(new FateStore.Named(name, Fate.ofCredit(entry, true))));
+            for (UUID key : EarlierPayments.keysOf(entry, gateway.genesis()))
+                named.add(new FateStore.Named(Seal.shortName(key), Fate.ofCredit(entry, hasSeal)));
             if (!entry.payee() || !(isTransfer || entry.event() == FeedEntry.Event.HOLD_POSTED)) continue;
-            Fate credit = Fate.ofCredit(entry);
+            Fate credit = Fate.ofCredit(entry, hasSeal);
             List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
             // A payer that signs without a gateway can use an id again, and must not change what was told of it.
             if (known.stream().noneMatch(fate -> fate.payer() == credit.payer()))
                 changed.put(credit.id(), with(known, credit));
             else if (!known.contains(credit)) continue;
-            listener.credited(credit, known, isAcceptedCredit(entry));
+            listener.credited(credit, known, hasSeal && Seal.isAccepted(entry.reference()));
         }
         next = new Position(page.throughHeight() + 1, restarts);
         store.write(changed, named, next);

@@ -238,8 +238,8 @@ final class Desk implements Credits.Listener {
     }
 
     private boolean isRetold(FeedEntry entry) {
-        if (!Credits.isAcceptedCredit(entry)) return false;
-        Fate credit = Fate.ofCredit(entry);
+        if (!credits.isAcceptedCredit(entry)) return false;
+        Fate credit = Fate.ofCredit(entry, true);
         List<Fate> known = credits.fatesOf(credit.id());
         return known.contains(credit) && standsAlone(credit, known.subList(0, known.indexOf(credit)));
     }

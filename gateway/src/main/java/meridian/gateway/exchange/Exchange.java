@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ public final class Exchange {
     private final Offering offering;
     private final Statuses statuses;
     private final Allowance allowance = Allowance.of(128 << 20);
+    private final Originals originals;
     private final Returns returns;
     private final Unreadable unreadable;
     private final OpenCalls calls = new OpenCalls();
@@ -76,7 +79,7 @@ public final class Exchange {
         courier = new Courier(gateway, loop, post, keys, spool);
         notices = new Notices(gateway, loop, post, desk.credits(), tray, spool, unreadable);
         offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
-        var originals = new Originals(gateway, loop, desk.credits());
+        originals = new Originals(gateway, loop, desk.credits());
         statuses = new Statuses(gateway, loop, originals, offers, desk, verdicts);
         returns = new Returns(gateway, loop, originals, courier);
     }
@@ -134,6 +137,11 @@ public final class Exchange {
     public CompletableFuture<Pacs002.Entry> statusOf(
             Settler settler, Translator translator, StatusRequest request, Duration timeout) {
         return calls.of(statuses.of(request, settler, translator, timeout));
+    }
+
+    /// See [meridian.gateway.iso.EarlierPayments]. This alone works under any version of the rules.
+    public CompletableFuture<Map<UUID, UUID>> earlierPayments(List<UUID> keys, Duration timeout) {
+        return calls.of(originals.earlierPayments(keys, timeout));
     }
 
     /// Waits for messages to this bank.

@@ -90,7 +90,7 @@ public final class ExchangeHost implements AutoCloseable {
         }
     }
 
-    /// Call it only after the switch to version 3 of the rules.
+    /// It sends no letter before the switch to version 3 of the rules.
     public Exchange exchange() {
         return lives.exchange();
     }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.UUID;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Return;
-import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
@@ -36,7 +35,7 @@ public record Fate(
     private static final int MAX_TEXT_BYTES = 64;
 
     /// Of either side of a transfer or a posted hold. A hold is never what was offered, whatever its reference.
-    static Fate ofCredit(FeedEntry moved) {
+    static Fate ofCredit(FeedEntry moved, boolean isSealed) {
         AccountId from = moved.payee() ? moved.counterparty() : moved.account();
         Reference seal = moved.event() == FeedEntry.Event.TRANSFER ? moved.reference() : Reference.NONE;
         return new Fate(
@@ -47,7 +46,7 @@ public record Fate(
                 Verdict.PAID,
                 moved.payee() ? moved.account() : moved.counterparty(),
                 from.number(),
-                Seal.keyIdOf(seal).isPresent(),
+                isSealed,
                 moved.height(),
                 moved.index());
     }

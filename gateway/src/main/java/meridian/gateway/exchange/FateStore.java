@@ -2,6 +2,7 @@ package meridian.gateway.exchange;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import meridian.client.Feed;
 
@@ -12,7 +13,7 @@ public interface FateStore extends AutoCloseable {
     /// Bounds what another bank can make a look-up cost.
     int MOST_OF_A_NAME = 256;
 
-    /// A payment, and the short name in its seal.
+    /// A payment, and the short name in its seal or of a key of `EarlierPayments`.
     record Named(long name, Fate fate) {}
 
     /// Where to go on reading the feed.
@@ -27,6 +28,9 @@ public interface FateStore extends AutoCloseable {
 
     /// The first [#MOST_OF_A_NAME] of each paying bank, so that none can hide another's.
     List<Fate> fatesNamed(long name);
+
+    /// The last that this bank has paid.
+    Optional<Fate> lastNamed(long name, int payer);
 
     void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position);
 

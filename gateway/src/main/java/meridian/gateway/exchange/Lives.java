@@ -51,7 +51,7 @@ public final class Lives {
         });
     }
 
-    /// Call it only after the switch to version 3 of the rules.
+    /// It sends no letter before the switch to version 3 of the rules.
     public synchronized Exchange exchange() {
         if (isClosed) throw new UnavailableException("the gateway has stopped");
         isUsed = true;

@@ -15,7 +15,6 @@ import meridian.client.LedgerFacts;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
-import meridian.gateway.iso.Seal;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
@@ -81,14 +80,12 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
     /// Whether this bank was asked before it was credited.
     CompletableFuture<Boolean> wasOffered(Leg credit, Duration timeout) {
         return entryAt(credit.place(), timeout)
-                .thenApply(found -> found.filter(entry -> Seal.isAccepted(entry.reference()))
-                        .isPresent());
+                .thenApply(found -> found.filter(credits::isAcceptedCredit).isPresent());
     }
 
     /// What the bank has been paid or offered under these ids, and what has their short name in either direction.
     CompletableFuture<List<Leg>> inFeed(List<UUID> ids, boolean isTxId, Duration timeout) {
-        return newest(timeout)
-                .thenComposeAsync(newest -> credits.onceRead(newest, timeout), loop::post)
+        return onceCurrent(timeout)
                 .thenApplyAsync(
                         _ -> Stream.concat(
                                         ids.stream()
@@ -107,6 +104,15 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
                 .map(leg -> counts.getOrDefault(leg.payer(), 0L) < FateStore.MOST_OF_A_NAME
                         ? leg
                         : leg.inDoubt(Obstacle.AMBIGUOUS_ORIGINAL));
+    }
+
+    /// See [meridian.gateway.iso.EarlierPayments].
+    CompletableFuture<Map<UUID, UUID>> earlierPayments(List<UUID> keys, Duration timeout) {
+        return onceCurrent(timeout).thenApplyAsync(_ -> credits.earlierPayments(keys), loop::post);
+    }
+
+    private CompletableFuture<Void> onceCurrent(Duration timeout) {
+        return newest(timeout).thenComposeAsync(newest -> credits.onceRead(newest, timeout), loop::post);
     }
 
     private CompletableFuture<List<Leg>> at(Original.Place place, Source source, Duration timeout) {

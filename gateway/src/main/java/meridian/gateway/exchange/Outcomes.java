@@ -183,7 +183,7 @@ final class Outcomes {
                 rest = place;
                 break;
             }
-            if (isTold.test(entry)) hold(Delivery.Ended.of(Fate.ofCredit(entry)));
+            if (isTold.test(entry)) hold(Delivery.Ended.of(Fate.ofCredit(entry, true)));
         }
         if (rest.isBefore(gap.until)) gaps.addFirst(rest.isBefore(gap.from) ? gap : new Gap(rest, gap.until));
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import meridian.client.UnavailableException;
@@ -118,6 +119,19 @@ final class RocksFates implements FateStore {
                 rows.status();
             }
             return fates;
+        });
+    }
+
+    @Override
+    public Optional<Fate> lastNamed(long name, int payer) {
+        byte[] prefix = prefixOf(name).toBytes();
+        return access(open -> {
+            try (RocksIterator rows = open.newIterator()) {
+                rows.seekForPrev(keyOf(name, payer + 1, 0, 0));
+                rows.status();
+                if (!rows.isValid() || Arrays.mismatch(prefix, rows.key()) != prefix.length) return Optional.empty();
+                return Optional.of(Reader.decode(rows.value(), Fate::read)).filter(fate -> fate.payer() == payer);
+            }
         });
     }
 

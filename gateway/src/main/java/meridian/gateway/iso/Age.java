@@ -51,15 +51,20 @@ record Age(long earliestMs, long latestMs, LocalDate day, boolean isFlagged) {
         return earliestMs <= timeMs || day.isBefore(AgentRegister.dayOf(timeMs)) || isFlaggedBy(timeMs);
     }
 
+    /// The same, but a missing date shows nothing.
+    boolean mayBeStampedBy(long timeMs) {
+        return earliestMs <= timeMs || isOlderThan(timeMs);
+    }
+
     /// Only if it shows that it is older, and was not just under way.
     boolean isOlderThan(long timeMs) {
         boolean isDatedBefore = day.isAfter(AgentEntry.EARLIEST) && day.isBefore(AgentRegister.dayOf(timeMs - WEST_MS));
         return latestMs < timeMs - UNDER_WAY_MS || isDatedBefore || isFlaggedBy(timeMs);
     }
 
-    /// A duplicate says that it was sent before, which can have been once its date had begun somewhere.
+    /// A duplicate says that it was sent before, perhaps under an earlier date, once that had begun somewhere.
     private boolean isFlaggedBy(long timeMs) {
-        return isFlagged && !day.isAfter(AgentRegister.dayOf(timeMs).plusDays(1));
+        return isFlagged && !day.isAfter(AgentRegister.dayOf(timeMs).plusDays(1 + Identity.DAYS_OF_A_DUPLICATE));
     }
 
     private static long millis(ZonedDateTime time) {

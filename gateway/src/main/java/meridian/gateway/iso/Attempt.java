@@ -19,6 +19,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Answers;
 import meridian.client.Rival;
@@ -52,6 +53,15 @@ final class Attempt {
     private final Settlement[] settlements;
     private final Map<UUID, CompletableFuture<Optional<Stored>>> fetched = new ConcurrentHashMap<>();
 
+    /// By transaction, its [Decider#idsOf].
+    private final List<List<UUID>> ids;
+
+    /// The ids of the [EarlierPayments] that were found, by their keys.
+    private final Map<UUID, UUID> earlier = new ConcurrentHashMap<>();
+
+    /// The transactions whose own ids are used, so that submitting them can pay nothing more.
+    private final Set<Integer> resent = ConcurrentHashMap.newKeySet();
+
     /// By transaction, the used ids that its decision has taken into account.
     private final Map<Integer, Set<UUID>> weighed = new ConcurrentHashMap<>();
 
@@ -67,6 +77,7 @@ final class Attempt {
         this.instructions = instructions;
         this.ledger = ledger;
         decisions = instructions.stream().map(decider::decide).toArray(Decision[]::new);
+        ids = instructions.stream().map(decider::idsOf).toList();
         settlements = new Settlement[decisions.length];
     }
 
@@ -89,8 +100,9 @@ final class Attempt {
     CompletableFuture<List<Settlement>> askAndSettle(Asking asking) {
         List<Integer> writing = where(this::writes);
         CompletableFuture<Void> looking = conclude(where(i -> !writes(i)));
-        return ledger.knownAmong(writing, i -> decider.idsOf(instructions.get(i)))
+        return ledger.knownAmong(writing, ids::get)
                 .thenCompose(known -> lookOrFail(known, LedgerCalls.ANY_HEIGHT))
+                .thenCompose(_ -> orFail(unanswered(writing), lookAtEarlier(writing)))
                 .thenCompose(_ -> CompletableFuture.allOf(writing.stream()
                         .filter(this::isUnanswered)
                         .collect(Collectors.groupingBy(i -> decisions[i].id(), LinkedHashMap::new, Collectors.toList()))
@@ -143,7 +155,8 @@ final class Attempt {
     }
 
     private CompletableFuture<Void> lookAndWrite(List<Integer> some, @Nullable Turn turn, int submissionsLeft) {
-        return look(some, 1, LedgerCalls.ANY_HEIGHT)
+        return look(some, true, LedgerCalls.ANY_HEIGHT)
+                .thenCompose(_ -> orFail(unsent(some), lookAtEarlier(some)))
                 .thenCompose(_ -> write(some.stream().filter(this::writes).toList(), turn))
                 .thenCompose(overtaken -> tryAgain(overtaken, submissionsLeft - 1));
     }
@@ -163,11 +176,11 @@ final class Attempt {
             var write = (Decision.Write) decisions[i];
             Seal seal = requireNonNullElseGet(offered.get(i), () -> keys.seal(write.content()));
             Set<UUID> known = weighed.getOrDefault(i, Set.of());
-            for (UUID id : decider.idsOf(instructions.get(i))) {
+            for (UUID id : ids.get(i)) {
                 if (!id.equals(write.id()) && !known.contains(id)) rivals.add(new Rival(salts.size(), id));
             }
             salts.add(seal.salt());
-            operations.add(write.operation(seal));
+            operations.addSealed(write.operation(seal, decider.payers()));
         }
         return ledger.submit(operations.packed(), rivals, turn).thenApply(answers -> {
             take(some, salts, answers);
@@ -203,7 +216,7 @@ final class Attempt {
     }
 
     private CompletableFuture<Void> lookOrFail(List<Integer> some, long minHeight) {
-        return orFail(some, look(some, 0, minHeight));
+        return orFail(some, look(some, false, minHeight));
     }
 
     private CompletableFuture<Void> orFail(List<Integer> some, CompletableFuture<Void> step) {
@@ -215,30 +228,64 @@ final class Attempt {
 
     /// Decides anew about those that have a used id.
     ///
-    /// @param skipped 1 to leave out a transaction's own id, which submitting it will try
-    private CompletableFuture<Void> look(List<Integer> some, int skipped, long minHeight) {
-        List<List<UUID>> ids =
-                some.stream().map(i -> decider.idsOf(instructions.get(i))).toList();
-        List<UUID> asked =
-                ids.stream().flatMap(each -> each.stream().skip(skipped)).toList();
+    /// @param isSubmittedNext to leave it to the submission to answer a plain resend
+    private CompletableFuture<Void> look(List<Integer> some, boolean isSubmittedNext, long minHeight) {
+        List<UUID> asked = some.stream()
+                .map(ids::get)
+                .filter(each -> !isSubmittedNext || each.size() > 1)
+                .flatMap(List::stream)
+                .toList();
         return ledger.usedAmong(asked, minHeight).thenCompose(used -> {
-            CompletableFuture<Void> done = CompletableFuture.allOf();
-            for (List<Integer> window : IntStream.range(0, some.size())
-                    .filter(at -> ids.get(at).stream().anyMatch(used::contains))
-                    .boxed()
-                    .gather(Gatherers.windowFixed(FETCHED_AT_ONCE))
-                    .toList()) {
-                done = done.thenCompose(_ -> CompletableFuture.allOf(window.stream()
-                        .map(at -> decideAnew(some.get(at), ids.get(at)))
-                        .toArray(CompletableFuture<?>[]::new)));
+            var found = new ArrayList<Integer>();
+            for (int i : some) {
+                if (isSubmittedNext && isPlainResend(i, used)) resent.add(i);
+                else if (ids.get(i).stream().anyMatch(used::contains)) found.add(i);
             }
-            return done.thenRun(fetched::clear);
+            return decideAnew(found);
         });
     }
 
-    private CompletableFuture<Void> decideAnew(int i, List<UUID> ids) {
+    /// Whether its id is used, and nothing else but what its own transfer would use.
+    private boolean isPlainResend(int i, Set<UUID> used) {
+        return used.contains(ids.get(i).getFirst())
+                && ids.get(i).stream()
+                        .skip(1)
+                        .filter(used::contains)
+                        .allMatch(decider.idsLeftBy(instructions.get(i))::contains);
+    }
+
+    /// Decides anew about those that may be among the [EarlierPayments].
+    private CompletableFuture<Void> lookAtEarlier(List<Integer> some) {
+        var keysOf = new LinkedHashMap<Integer, List<UUID>>();
+        for (int i : unsent(some)) keysOf.put(i, decider.earlierKeysOf(instructions.get(i)));
+        return ledger.earlier(keysOf.values().stream().flatMap(List::stream).toList())
+                .thenCompose(found -> {
+                    earlier.putAll(found);
+                    keysOf.values().removeIf(each -> each.stream().noneMatch(found::containsKey));
+                    return decideAnew(List.copyOf(keysOf.keySet()));
+                });
+    }
+
+    private List<Integer> unsent(List<Integer> some) {
+        return some.stream().filter(i -> writes(i) && !resent.contains(i)).toList();
+    }
+
+    private CompletableFuture<Void> decideAnew(List<Integer> some) {
+        CompletableFuture<Void> done = CompletableFuture.allOf();
+        for (List<Integer> window :
+                some.stream().gather(Gatherers.windowFixed(FETCHED_AT_ONCE)).toList()) {
+            done = done.thenCompose(_ -> CompletableFuture.allOf(
+                    window.stream().map(this::decideAnew).toArray(CompletableFuture<?>[]::new)));
+        }
+        return done.thenRun(fetched::clear);
+    }
+
+    private CompletableFuture<Void> decideAnew(int i) {
         var stored = new ConcurrentHashMap<UUID, Stored>();
-        return CompletableFuture.allOf(ids.stream().map(id -> fetch(id, stored)).toArray(CompletableFuture<?>[]::new))
+        Stream<UUID> sought = Stream.concat(
+                ids.get(i).stream(),
+                decider.earlierKeysOf(instructions.get(i)).stream().filter(earlier::containsKey));
+        return CompletableFuture.allOf(sought.map(id -> fetch(id, stored)).toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
                     Decision anew = decider.decide(instructions.get(i), stored, keys);
                     decisions[i] = anew instanceof Decision.Pay ? heard.getOrDefault(i, anew) : anew;
@@ -253,9 +300,10 @@ final class Attempt {
                 });
     }
 
+    /// Only release 4.0.0 reads them.
     private List<Operation> sequelsBefore(Decision decision, Collection<Stored> kindred) {
         boolean pays = decision instanceof Decision.Pay || decision instanceof Decision.Accepted;
-        if (!pays || !decider.payers().hasSwitched()) return List.of();
+        if (!pays || !decider.payers().hasSwitched() || decider.payers().hasLongSeals()) return List.of();
         return kindred.stream()
                 .filter(each -> !each.outcome().isApplied() && each.pointsTo() == null)
                 .map(each -> Stored.sequelTo(each.id()))
@@ -264,11 +312,14 @@ final class Attempt {
 
     /// Adds what an id holds, and what that points to.
     private CompletableFuture<?> fetch(UUID id, Map<UUID, Stored> into) {
-        return requireNonNull(fetched.computeIfAbsent(id, ledger::stored)).thenCompose(found -> {
-            if (found.isEmpty() || into.put(id, found.get()) != null) return completedFuture(found);
-            UUID target = found.get().pointsTo();
-            return target == null ? completedFuture(found) : fetch(target, into).thenApply(_ -> found);
-        });
+        return requireNonNull(fetched.computeIfAbsent(earlier.getOrDefault(id, id), ledger::stored))
+                .thenCompose(found -> {
+                    if (found.isEmpty() || into.put(id, found.get()) != null) return completedFuture(found);
+                    UUID target = found.get().pointsTo();
+                    return target == null
+                            ? completedFuture(found)
+                            : fetch(target, into).thenApply(_ -> found);
+                });
     }
 
     private boolean isUnanswered(int i) {

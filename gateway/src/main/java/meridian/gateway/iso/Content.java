@@ -173,13 +173,15 @@ final class Content {
             char c = text.charAt(i);
             if (c < ' ' || c > '~' || (c == ' ' && last == ' ')) {
                 requireShortRunsOfMarks(text);
-                return SPACES.matcher(Normalizer.normalize(text, Normalizer.Form.NFKC))
-                        .replaceAll(" ")
-                        .strip();
+                return evenlySpaced(Normalizer.normalize(text, Normalizer.Form.NFKC));
             }
             last = c;
         }
         return text.strip();
+    }
+
+    static String evenlySpaced(String text) {
+        return SPACES.matcher(text).replaceAll(" ").strip();
     }
 
     private static void requireShortRunsOfMarks(String text) {

@@ -1,19 +1,22 @@
 package meridian.gateway.iso;
 
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import meridian.client.Answer;
 import meridian.client.Status;
+import meridian.gateway.iso.Kinship.Kin;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.roster.Roster;
+import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether a bank pays a transaction, rejects it, repeats an answer or waits. It asks nobody and changes
@@ -51,56 +54,76 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return decide(sent, ownId(sent.identity()));
     }
 
-    /// Given what the ledger holds under its [#idsOf], and where those point.
+    /// Given what the ledger holds under its [#idsOf] and where those point, and what has its [#earlierKeysOf].
     public Decision decide(Instruction sent, Map<UUID, Stored> stored, SaltKeys keys) {
         Identity identity = sent.identity();
-        Set<UUID> kindred = Set.copyOf(kindredIds(identity));
-        List<Stored> found = idsOf(sent).stream()
-                .map(id -> stored.get(followed(id, stored)))
-                .filter(each -> each != null && (!kindred.contains(each.id()) || hasPaidAsMuch(each, sent)))
-                .toList();
         UUID own = followed(ownId(identity), stored);
-        if (found.isEmpty()) return decide(sent, own);
-        Settlement best = found.stream()
-                .map(each -> answerFrom(each, sent, Likeness.judge(sent, each, keys)))
-                .map(each -> kindred.contains(each.id()) ? besideAnother(own, each) : each)
-                .min(Comparator.comparingInt(each -> rank(each, identity)))
-                .orElseThrow();
+        List<Stored> underOwnIds = ownIdsOf(sent)
+                .map(id -> stored.get(followed(id, stored)))
+                .filter(Objects::nonNull)
+                .toList();
+        var answers = new ArrayList<Settlement>();
+        for (Stored each : underOwnIds) answers.add(answerFrom(each, sent, Likeness.judge(sent, each, keys)));
+        var kinship = new Kinship(sent, payers);
+        Stored similar = null;
+        for (Kin kin : Stream.concat(kinship.inIndex().stream(), kinship.inFeed().stream())
+                .toList()) {
+            Stored paid = stored.get(followed(kin.id(), stored));
+            if (paid == null || !hasPaidAsMuch(paid, sent) || paid.timeMs() < kin.sinceMs()) continue;
+            if (underOwnIds.stream().anyMatch(each -> each.id().equals(paid.id()))) continue;
+            answers.add(besideKin(own, kin.isSure() && !isOld(paid), sent, Likeness.judge(sent, paid, keys)));
+            if (similar == null) similar = paid;
+        }
+        if (answers.isEmpty()) return decide(sent, own);
+        Settlement best = Collections.min(answers, Comparator.comparingInt(each -> rank(each, identity)));
         // The cover shares an announcement's identifiers, so its use of them is no reuse.
         if (announcementId(sent) != null
                 && rank(best, identity) == ANOTHERS
                 && !best.id().equals(announcementId(sent))) return decide(sent, own);
-        return new Decision.Repeat(found.stream()
-                .filter(each -> each.outcome().isApplied() && !best.answer().isApplied())
+        if (best.answer().isApplied()) return new Decision.Repeat(best);
+        return new Decision.Repeat(underOwnIds.stream()
+                .filter(each -> each.outcome().isApplied())
                 .findFirst()
-                .map(paid -> kindred.contains(paid.id()) ? best.thoughSimilar(paid) : best.thoughApplied(paid))
-                .orElse(best));
+                .map(best::thoughApplied)
+                .orElse(similar == null ? best : best.thoughSimilar(similar)));
     }
 
     /// Its own first, and then every other under which this bank may have settled it.
     public List<UUID> idsOf(Instruction sent) {
-        UUID aside = announcementId(sent);
-        List<UUID> ids = idsOf(sent.identity());
-        return aside == null
-                ? ids
-                : Stream.concat(Stream.of(aside), ids.stream()).toList();
+        return Stream.concat(
+                        ownIdsOf(sent),
+                        new Kinship(sent, payers).inIndex().stream().map(Kin::id))
+                .distinct()
+                .toList();
+    }
+
+    /// Those that its own transfer uses beside its id.
+    List<UUID> idsLeftBy(Instruction sent) {
+        return new Kinship(sent, payers)
+                .names().all().stream()
+                        .map(name -> SealNames.idOf(name, sent.amount()))
+                        .toList();
+    }
+
+    /// Under which [EarlierPayments] may have it.
+    List<UUID> earlierKeysOf(Instruction sent) {
+        return new Kinship(sent, payers).inFeed().stream().map(Kin::id).toList();
+    }
+
+    /// Under which any release has settled this very text.
+    private Stream<UUID> ownIdsOf(Instruction sent) {
+        Identity identity = sent.identity();
+        Stream<UUID> ids = payers.isUpgraded()
+                ? Stream.of(ownId(identity), identity.formerId(), identity.tidyId())
+                        .distinct()
+                : Stream.of(ownId(identity));
+        return Stream.concat(Stream.ofNullable(announcementId(sent)), ids);
     }
 
     private @Nullable UUID announcementId(Instruction sent) {
         return sent.obstacle() == Obstacle.SETTLED_ELSEWHERE && payers.hasSwitched()
                 ? sent.identity().announcementId()
                 : null;
-    }
-
-    private List<UUID> idsOf(Identity identity) {
-        if (identity.uetr() != null)
-            return Stream.concat(Stream.of(identity.uetr()), kindredIds(identity).stream())
-                    .toList();
-        Stream<UUID> former = payers.isUpgraded() ? Stream.of(identity.formerId(), identity.tidyId()) : Stream.of();
-        return Stream.of(Stream.of(ownId(identity)), former, kindredIds(identity).stream())
-                .flatMap(ids -> ids)
-                .distinct()
-                .toList();
     }
 
     /// Whether it matters that this bank has won the debtor's agent.
@@ -118,9 +141,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         boolean neverChanges = identity.hasUetr()
                 && payers.isWhollyFixedAt(bank, identity.debtorAgent())
                 && payers.isWhollyFixedAt(bank, identity.payerAgent());
-        // With no stamp it waits for any proof at all. So does one whose transfer has a short name after the switch.
+        // With no stamp it waits for any proof at all.
         if (!neverChanges) return Math.max(1, ageOf(identity).earliestMs());
-        return identity.withoutUetr().isNamed() ? 1 : Long.MIN_VALUE;
+        return identity.transactionId().isEmpty() ? Long.MIN_VALUE : 1;
     }
 
     private Decision decide(Instruction sent, UUID id) {
@@ -129,9 +152,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         if (why != null) return new Decision.Wait(id, why);
         Hash content = payers.hasSwitched() ? sent.content() : sent.formerContent();
         why = payers.hasSwitched() && sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
-        if (why == null)
-            return new Decision.Pay(
-                    id, content, sent, payers.hasSwitched() ? sent.identity().alias(founders()) : null);
+        if (why == null) return new Decision.Pay(id, content, sent);
         return rejecting.rejects(why)
                 ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
                 : new Decision.Wait(id, why);
@@ -169,39 +190,42 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         CutOver cutOver = payers.view().cutOver();
         Age age = ageOf(identity);
         if (cutOver == null) return payers.genesis().admitsEarlierReleases() && age.isOlderThan(past.startedMs);
-        return keepsIdAndBank ? age.isOlderThan(cutOver.timeMillis()) : age.mayBeOlderThan(cutOver.timeMillis());
+        return keepsIdAndBank ? age.mayBeStampedBy(cutOver.timeMillis()) : age.mayBeOlderThan(cutOver.timeMillis());
     }
 
     /// No bank calls a transaction rejected that another bank, or another of its own ids, may have paid.
     private Settlement answerFrom(Stored stored, Instruction sent, Settlement judged) {
         if (!Verdict.of(judged.answer()).isRejection()) return judged;
         Identity identity = sent.identity();
-        CutOver cutOver = payers.view().cutOver();
-        boolean isOld = cutOver == null || stored.outcome().height() <= cutOver.height();
+        boolean isOld = isOld(stored);
         boolean isPayer = whyNotPayer(identity) == null;
         if (!judged.salt().isEmpty() && (!isOld || isPayer || wasPayer(identity))) return judged;
         boolean wasAlone = wasPayer(identity)
                 && (!payers.genesis().admitsEarlierReleases() || payers.isFounder(identity.debtorAgent()));
         if (isOld && isPayer && wasAlone && stored.id().equals(identity.formerId())) return judged;
         Obstacle why = whyOnlyLooks(sent);
-        if (why == null && kindredIds(identity).contains(stored.id())) why = whyOwnIdMayYetPay(identity);
         return why == null ? judged : Settlement.uncertified(stored.id(), Status.INVALID, why.label());
     }
 
-    /// What a kindred id has paid may be another payment, unless its seal shows otherwise. So the answer speaks of
-    /// this one's own id, which has not applied.
-    private static Settlement besideAnother(UUID own, Settlement judged) {
-        if (judged.answer().isApplied()) return judged;
-        return judged.answer().reason().startsWith(Settlement.CONTENT_NOT_COMPARED)
-                ? Settlement.uncertified(own, Status.INVALID, Obstacle.POSSIBLE_DUPLICATE.label())
-                : Settlement.uncertified(
-                        own, judged.answer().status(), judged.answer().reason());
+    /// Before the cut-over a seal covered the `MsgId`, so it may be of this very content and yet not match.
+    private boolean isOld(Stored stored) {
+        CutOver cutOver = payers.view().cutOver();
+        return cutOver == null || stored.outcome().height() <= cutOver.height();
     }
 
-    /// A copy with another header, or a gateway of 3.0.0, would not find the kindred id that has paid.
-    private @Nullable Obstacle whyOwnIdMayYetPay(Identity identity) {
-        if (identity.hasUetr() || identity.isFlagged()) return Obstacle.POSSIBLE_DUPLICATE;
-        return payers.hasSwitched() ? null : Obstacle.BEFORE_CUT_OVER;
+    /// What its kin has paid is this very transaction only if the seal shows it. Otherwise the answer speaks of its own
+    /// id, which has not applied, and is final only if no text with that id could be paid.
+    private Settlement besideKin(UUID own, boolean isSure, Instruction sent, Settlement judged) {
+        Answer answer = judged.answer();
+        if (answer.isApplied() && !judged.salt().isEmpty()) return judged;
+        if (answer.status() == Status.PENDING) return Settlement.uncertified(own, Status.PENDING, answer.reason());
+        Obstacle why = whyOnlyLooks(sent);
+        // With another header, a flagged one would not look as far back.
+        boolean isInDoubt = !isSure || sent.identity().isFlagged() || answer.status() != Status.CONFLICT;
+        if (why == null && isInDoubt) why = Obstacle.POSSIBLE_DUPLICATE;
+        return why == null
+                ? Settlement.uncertified(own, Status.CONFLICT, answer.reason())
+                : Settlement.uncertified(own, Status.INVALID, why.label());
     }
 
     /// A payment comes first, then its own rejection, then a doubt, and last what is another's. If an earlier release
@@ -213,22 +237,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     private UUID ownId(Identity identity) {
-        return payers.hasSwitched() ? presentId(identity) : identity.tidyId();
-    }
-
-    private UUID presentId(Identity identity) {
-        return identity.id(founders());
-    }
-
-    /// Before the switch, another gateway may already have used its present id. After it, one that has gained a
-    /// UETR may have been paid under its tidy id.
-    private List<UUID> kindredIds(Identity identity) {
-        if (!payers.hasSwitched() && !identity.hasUetr())
-            return identity.isNamed() ? List.of(presentId(identity)) : List.of();
-        List<UUID> ids = identity.kindredIds(founders());
-        if (ids.isEmpty() || !identity.hasUetr() || !payers.isUpgraded()) return ids;
-        return Stream.concat(ids.stream(), Stream.of(identity.withoutUetr().tidyId()))
-                .toList();
+        return payers.hasSwitched() ? identity.id(payers.genesis().roster()) : identity.tidyId();
     }
 
     private static boolean hasPaidAsMuch(Stored stored, Instruction sent) {
@@ -244,9 +253,5 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     private Age ageOf(Identity identity) {
         return Age.of(identity, past.zone);
-    }
-
-    private Roster founders() {
-        return payers.genesis().roster();
     }
 }

@@ -6,7 +6,7 @@ import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
-import org.jspecify.annotations.Nullable;
+import meridian.protocol.operation.Reference;
 
 /// What a bank does about one transaction: see [Decider].
 public sealed interface Decision {
@@ -17,26 +17,24 @@ public sealed interface Decision {
         /// What its [Seal] binds.
         Hash content();
 
-        Operation operation(Seal seal);
+        Operation operation(Seal seal, Payers payers);
     }
 
     /// A transfer for which the payee's bank is not asked.
-    ///
-    /// @param alias see [Identity#alias]. Null before the switch of the rules
-    record Pay(
-            UUID id,
-            Hash content,
-            Instruction instruction,
-            @Nullable UUID alias) implements Write {
+    record Pay(UUID id, Hash content, Instruction instruction) implements Write {
+        private Reference reference(Seal seal, Payers payers, boolean isAccepted) {
+            return seal.paying(instruction.variants().version(), isAccepted, new Kinship(instruction, payers).names());
+        }
+
         @Override
-        public Operation operation(Seal seal) {
+        public Operation operation(Seal seal, Payers payers) {
             return new Operation.Transfer(
                     id,
                     requireNonNull(instruction.from()),
                     requireNonNull(instruction.to()),
                     instruction.amount(),
                     instruction.deadlineMs(),
-                    seal.paying(instruction.variants().version(), alias),
+                    reference(seal, payers, false),
                     false);
         }
     }
@@ -54,7 +52,7 @@ public sealed interface Decision {
         }
 
         @Override
-        public Operation operation(Seal seal) {
+        public Operation operation(Seal seal, Payers payers) {
             Instruction sent = pay.instruction;
             return new Operation.Transfer(
                     pay.id,
@@ -62,7 +60,7 @@ public sealed interface Decision {
                     to,
                     sent.amount(),
                     Math.min(sent.deadlineMs(), payByMs),
-                    seal.accepted(sent.variants().version(), pay.alias),
+                    pay.reference(seal, payers, true),
                     false);
         }
     }
@@ -80,8 +78,8 @@ public sealed interface Decision {
         }
 
         @Override
-        public Operation operation(Seal seal) {
-            return new Operation.Cancel(id, seal.refused(code));
+        public Operation operation(Seal seal, Payers payers) {
+            return new Operation.Cancel(id, seal.refused(code, payers.hasLongSeals()));
         }
     }
 
@@ -92,7 +90,7 @@ public sealed interface Decision {
         }
 
         @Override
-        public Operation operation(Seal seal) {
+        public Operation operation(Seal seal, Payers payers) {
             return new Operation.Cancel(id, seal.rejecting(why));
         }
     }

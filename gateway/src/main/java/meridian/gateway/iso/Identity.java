@@ -10,14 +10,15 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
+import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /// The texts of a transaction that decide its id, its date and the bank that pays it. `docs/resends.md` has the rules,
 /// and `model/identity.py` checks them. Equal [Content] gives the same id, date and agents.
 ///
-/// @param identifiers unless it has a UETR and no `TxId`, its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line
-///     for each, in form NFKC
+/// @param identifiers its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line for each, in form NFKC. Empty if its id
+///     is all that is known, as of a return
 /// @param place with no UETR, among its message's transactions that have these very identifiers, from 1
 /// @param date `IntrBkSttlmDt`, or empty
 /// @param created `CreDtTm`, or empty
@@ -33,8 +34,11 @@ public record Identity(
         boolean isFlagged) {
     private static final String NOT_PROVIDED = "NOTPROVIDED";
 
+    /// Those of the [#agentNames] that name nothing.
+    static final List<String> BLANK_AGENTS = List.of("", "member:" + NOT_PROVIDED);
+
     /// From the eve of a long weekend to the next business day.
-    private static final int DAYS_OF_A_DUPLICATE = 5;
+    static final int DAYS_OF_A_DUPLICATE = 5;
 
     public boolean hasUetr() {
         return uetr != null;
@@ -47,8 +51,12 @@ public record Identity(
 
     /// The day by which its payer is found. With a UETR `CreDtTm` is no content, so it cannot count.
     LocalDate day() {
+        return parsed(dayText());
+    }
+
+    private static LocalDate parsed(String day) {
         try {
-            return dayText().isEmpty() ? AgentEntry.EARLIEST : LocalDate.parse(dayText());
+            return day.isEmpty() ? AgentEntry.EARLIEST : LocalDate.parse(day);
         } catch (DateTimeException _) {
             return AgentEntry.EARLIEST;
         }
@@ -77,40 +85,52 @@ public record Identity(
                 Stream.of(identifiers.split("\n", -1)).map(Content::normalised).collect(joining("\n")), 1);
     }
 
-    /// The other ids that its `TxId` may have had in an earlier copy: one with no UETR, with fewer identifiers of its
-    /// agent, or of another day. Another transaction may have them too.
-    List<UUID> kindredIds(Roster founders) {
-        String transactionId = transactionId();
-        if (transactionId.isEmpty()) return List.of();
-        List<String> names = agentNames(founders);
+    /// The tidy ids that it would have with this `InstrId` and `TxId`, however blanks are written.
+    List<UUID> tidyIdsWith(String instructionId, String transactionId) {
+        String messageId = messageId();
         var ids = new ArrayList<UUID>();
-        for (String day : withoutUetr().daysOfCopies()) {
-            for (String name : names) ids.add(Ids.ofTransaction(name, transactionId, day));
+        for (String second : spellingsOf(instructionId)) {
+            for (String third : spellingsOf(endToEndId())) {
+                for (String fourth : spellingsOf(transactionId))
+                    ids.add(Ids.derived(String.join("\n", messageId, second, third, fourth), 1));
+            }
         }
-        return hasUetr() ? ids : ids.subList(1, ids.size());
+        return ids;
     }
 
-    /// The id by which a message quotes it that leaves its UETR out. Null unless it has both that and a `TxId`.
-    @Nullable
-    UUID alias(Roster founders) {
-        return uetr == null || transactionId().isEmpty() ? null : withoutUetr().id(founders);
+    private static List<String> spellingsOf(String name) {
+        return name.isEmpty() ? List.of("", NOT_PROVIDED) : List.of(name);
     }
 
-    /// As it was before a system on its way gave it one.
-    Identity withoutUetr() {
-        return new Identity(null, identifiers, 1, debtorAgent, payerAgent, date, created, isFlagged);
+    /// The day in its names other than a UETR.
+    String dayOfNames() {
+        return MessageReader.dayOf(Content.normalised(date.isEmpty() ? created : date));
     }
 
-    /// Its own first. A stamp's day depends on the zone of who stamped it, and a duplicate may have been dated anew.
-    private List<String> daysOfCopies() {
-        var days = new ArrayList<>(List.of(dayText()));
+    /// The days that its original may have had, its own first and the earliest last. A stamp's day depends on the zone
+    /// of who stamped it, and a duplicate may have been dated anew.
+    List<String> daysOfCopies() {
+        var days = new ArrayList<>(List.of(dayOfNames()));
         if (!date.isEmpty() && !isFlagged) return days;
-        LocalDate own = day();
+        LocalDate own = parsed(dayOfNames());
         if (!own.isAfter(AgentEntry.EARLIEST)) return days;
         if (date.isEmpty()) days.add(own.plusDays(1).toString());
         for (int back = 1; back <= (isFlagged ? DAYS_OF_A_DUPLICATE : 1); back++)
             days.add(own.minusDays(back).toString());
         return days;
+    }
+
+    /// When the first of those days began for its sender. Nothing is paid before its date.
+    long earliestPaymentMs() {
+        String offset = date.substring(MessageReader.dayOf(date).length());
+        return Period.of(parsed(daysOfCopies().getLast()) + offset, created, "", List.of())
+                .fromMs();
+    }
+
+    /// Whether it or its original may have been paid by this time, in any zone, or have been under way.
+    boolean mayBePaidBy(long timeMs) {
+        return !parsed(daysOfCopies().getLast())
+                .isAfter(AgentRegister.dayOf(timeMs).plusDays(1));
     }
 
     /// Whether a transfer under this id may be of this transaction, by the rules of any release.
@@ -119,11 +139,27 @@ public record Identity(
     }
 
     private String dayText() {
-        return MessageReader.dayOf(Content.normalised(date.isEmpty() && uetr == null ? created : date));
+        return date.isEmpty() && uetr != null ? "" : dayOfNames();
     }
 
-    private String transactionId() {
+    String messageId() {
+        return Content.evenlySpaced(line(0));
+    }
+
+    String instructionId() {
+        return nameIn(line(1));
+    }
+
+    String endToEndId() {
+        return nameIn(line(2));
+    }
+
+    String transactionId() {
         return nameIn(identifiers.substring(identifiers.lastIndexOf('\n') + 1));
+    }
+
+    private String line(int number) {
+        return identifiers.split("\n", -1)[number];
     }
 
     /// Empty if the text only fills the place of a name.
@@ -134,7 +170,7 @@ public record Identity(
 
     /// One for each identifier of the debtor's agent, the BIC first. A founder has one name however it is spelled. The
     /// clearing system is left out, since a copy may add it, and an id counts only within its bank.
-    private List<String> agentNames(Roster founders) {
+    List<String> agentNames(Roster founders) {
         var names = new ArrayList<String>();
         var banks = new ArrayList<String>();
         if (!debtorAgent.bic().isEmpty()) {

@@ -4,7 +4,9 @@ import java.util.HexFormat;
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// The ledger's names for things, spelled to fit the schemas' identifiers of at most 35 characters.
 final class Ids {
@@ -26,6 +28,25 @@ final class Ids {
         var out = new Writer().text("pacs.008-id/1");
         for (String identifier : identifiers.split("\n", -1)) out.text(identifier);
         return derived(Hash.at(Sha256.digest().digest(out.u32(place).toBytes()), 0));
+    }
+
+    /// Gives the name that a transaction has by its message.
+    static UUID ofMessageName(String messageId, String instructionId, String endToEndId, String day) {
+        return derived(Sha256.of(
+                "pacs.008-name/1",
+                out -> out.text(messageId).text(instructionId).text(endToEndId).text(day)));
+    }
+
+    /// A key of [EarlierPayments].
+    ///
+    /// @param to null for any account
+    static UUID ofLookalike(boolean underUetr, AccountId from, @Nullable AccountId to, long amount) {
+        return derived(Sha256.of(
+                "pacs.008-lookalike/1",
+                out -> out.bool(underUetr)
+                        .i64(from.key())
+                        .i64(to == null ? -1 : to.key())
+                        .i64(amount)));
     }
 
     /// Under which a transaction is rejected that only announces a cover.

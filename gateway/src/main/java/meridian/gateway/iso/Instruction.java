@@ -24,8 +24,10 @@ public record Instruction(
         long deadlineMs,
         @Nullable Obstacle obstacle) {
     /// Whether another transaction of its message has the same derived id.
-    public record Twins(boolean byId, boolean byTidyId) {
-        public static final Twins NONE = new Twins(false, false);
+    ///
+    /// @param unlike see [Kinship#unlikeIn]
+    public record Twins(boolean byId, boolean byTidyId, int unlike) {
+        public static final Twins NONE = new Twins(false, false, 0);
     }
 
     /// All that a seal of this transaction may bind.

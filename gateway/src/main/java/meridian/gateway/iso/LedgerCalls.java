@@ -61,11 +61,19 @@ final class LedgerCalls {
     private final Executor executor;
     private final Await await;
     private final Gateway gateway;
+    private final EarlierPayments earlier;
     private final long deadlineNanos;
     private final Map<Long, CompletableFuture<Integer>> versions = new ConcurrentHashMap<>();
 
-    LedgerCalls(Gateway gateway, LongSupplier nanoTime, Executor executor, Await await, Duration timeout) {
+    LedgerCalls(
+            Gateway gateway,
+            EarlierPayments earlier,
+            LongSupplier nanoTime,
+            Executor executor,
+            Await await,
+            Duration timeout) {
         this.gateway = gateway;
+        this.earlier = earlier;
         this.nanoTime = nanoTime;
         this.executor = executor;
         this.await = await;
@@ -160,6 +168,13 @@ final class LedgerCalls {
                             executor));
         }
         return all;
+    }
+
+    /// In half of the time, so that the resends of the same request still get their answers.
+    CompletableFuture<Map<UUID, UUID>> earlier(List<UUID> keys) {
+        if (keys.isEmpty()) return completedFuture(Map.of());
+        return offLoop(completedFuture(keys)
+                .thenCompose(all -> earlier.under(all, timeLeft().dividedBy(2))));
     }
 
     /// A suspended bank may have no writer to ask, and cannot get one.

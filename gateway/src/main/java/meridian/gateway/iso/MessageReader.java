@@ -155,9 +155,7 @@ final class MessageReader {
         BigDecimal amount = decimal(Field.AMOUNT);
         if (!CURRENCY.matcher(currency).matches()) throw malformed("IntrBkSttlmAmt needs a Ccy of three capitals");
         boolean hasUetr = !references.uetr().isEmpty();
-        String identifiers = hasUetr && references.transaction().isEmpty()
-                ? ""
-                : identifiers(required(Field.MESSAGE_ID), references);
+        String identifiers = identifiers(required(Field.MESSAGE_ID), references);
         Route route = terms.take(this::text);
         var identity = new Identity(
                 hasUetr ? uetr(references.uetr()) : null,

@@ -32,6 +32,15 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return view.cutOver() == null || !view.cutOver().isNone();
     }
 
+    /// From version 4 of the rules on, a seal has room for every name.
+    boolean hasLongSeals() {
+        return view.fourth() != null;
+    }
+
+    boolean hasHadShortSeals() {
+        return view.fourth() == null || !view.fourth().isNone();
+    }
+
     /// As far as that can be told without knowing the sender's zone.
     boolean mayPredateCutOver(Identity identity) {
         return isUpgraded()

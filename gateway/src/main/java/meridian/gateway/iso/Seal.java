@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -13,14 +14,13 @@ import java.util.regex.Pattern;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
-import org.jspecify.annotations.Nullable;
+import meridian.protocol.operation.SealNames;
 
 /// Binds a transaction's content to its transfer. The reference is a tag, the id of the key that the salt came from,
 /// and a hash of the salt and the content. Whoever has the message and the salt can check it, and nobody can test a
 /// guess at the message without the salt. In a rejection the tag also holds the reason, which a resend must get again.
 /// In a transfer it holds the schema's version, if the content depends on that, and whether the payee's bank has
-/// accepted it. The transfer of a transaction with an [Identity#alias] ends in the *short name* of that, in place of
-/// some of the hash.
+/// accepted it. A transfer's also carries its transaction's [Names].
 ///
 /// @param salt in hexadecimal
 /// @param mask hides the payee's reason for a rejection: see [SaltKeys#maskOf]. It is 0 where that is not known
@@ -32,12 +32,20 @@ public record Seal(Reference reference, String salt, int mask) {
     private static final byte VERSIONED = 0x0A;
     private static final byte ACCEPTED = 0x0C;
     private static final byte REFUSED = 0x0D;
-    private static final byte NAMED = 0x0F;
-    private static final byte NAMED_AND_ACCEPTED = 0x10;
+    private static final byte NAMED = SealNames.NAMED;
+    private static final byte NAMED_AND_ACCEPTED = SealNames.NAMED_AND_ACCEPTED;
+    private static final int LIKELY_VERSIONS = 20;
     private static final int NAME_AT = Reference.MAX_BYTES - Long.BYTES;
+    private static final int TAIL_AT = Reference.MAX_BYTES + 1;
     private static final Pattern CODE = Pattern.compile("[A-Z0-9]{1,4}");
     private static final int CODE_AT = Reference.MAX_BYTES - 4;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
+
+    /// By which a copy finds a payment: see [Kinship]. A long seal has them after its 32 bytes. A short one has at most
+    /// one, in place of some of the hash.
+    ///
+    /// @param isAliasFirst whether the first is its `TxId`'s beside a UETR, by which a return may quote it
+    record Names(List<Long> all, boolean isAliasFirst, boolean isLong) {}
 
     public static Seal of(int keyId, byte[] salt, Hash content) {
         Hash hash = Sha256.of("pacs.008-seal/1", out -> out.raw(salt).put(content));
@@ -54,31 +62,36 @@ public record Seal(Reference reference, String salt, int mask) {
     /// The reference of the transfer.
     ///
     /// @param version see [Variants]
-    Reference paying(int version, @Nullable UUID alias) {
-        if (alias != null) return named(NAMED, version, alias);
-        return version == 0 ? reference : tagged(VERSIONED, version);
-    }
-
-    /// The same, once the payee's bank has accepted it.
-    Reference accepted(int version, @Nullable UUID alias) {
-        return alias == null ? tagged(ACCEPTED, version) : named(NAMED_AND_ACCEPTED, version, alias);
-    }
-
-    private Reference named(byte kind, int version, UUID alias) {
-        return Reference.of(ByteBuffer.wrap(tagged(kind, version).bytes())
-                .putLong(NAME_AT, shortName(alias))
+    /// @param isAccepted by the payee's bank
+    Reference paying(int version, boolean isAccepted, Names names) {
+        if (names.isLong ? !names.isAliasFirst : names.all.isEmpty()) {
+            Reference plain =
+                    isAccepted ? tagged(ACCEPTED, version) : version == 0 ? reference : tagged(VERSIONED, version);
+            return names.isLong ? lengthened(plain, names.all) : plain;
+        }
+        Reference named = tagged(isAccepted ? NAMED_AND_ACCEPTED : NAMED, version);
+        if (names.isLong) return lengthened(named, names.all);
+        return Reference.of(ByteBuffer.wrap(named.bytes())
+                .putLong(NAME_AT, names.all.getFirst())
                 .array());
+    }
+
+    private static Reference lengthened(Reference head, List<Long> tail) {
+        var bytes = ByteBuffer.allocate(TAIL_AT + tail.size() * Long.BYTES);
+        bytes.put(head.bytes()).put(SealNames.countByte(tail.size()));
+        tail.forEach(bytes::putLong);
+        return Reference.of(bytes.array());
     }
 
     public static long shortName(UUID alias) {
         return alias.getMostSignificantBits() ^ alias.getLeastSignificantBits();
     }
 
-    /// Of a transfer's reference.
+    /// The first of a transfer's reference, if its tag announces one.
     public static OptionalLong shortNameIn(Reference stored) {
-        return isNamed(stored)
-                ? OptionalLong.of(ByteBuffer.wrap(stored.bytes()).getLong(NAME_AT))
-                : OptionalLong.empty();
+        if (!isNamed(stored)) return OptionalLong.empty();
+        var bytes = ByteBuffer.wrap(stored.bytes()).position(stored.isLongSeal() ? TAIL_AT : NAME_AT);
+        return bytes.hasRemaining() ? OptionalLong.of(bytes.getLong()) : OptionalLong.empty();
     }
 
     private static boolean isNamed(Reference stored) {
@@ -86,8 +99,9 @@ public record Seal(Reference reference, String salt, int mask) {
     }
 
     /// The reference of the cancel that follows the payee's rejection. Only the two banks can read the code in it.
-    Reference refused(String code) {
+    Reference refused(String code, boolean isLong) {
         int plain = ByteBuffer.allocate(Integer.BYTES).put(code.getBytes(UTF_8)).getInt(0);
+        if (isLong) return lengthened(tagged(REFUSED, 0), List.of(Integer.toUnsignedLong(plain ^ mask)));
         return Reference.of(ByteBuffer.wrap(tagged(REFUSED, 0).bytes())
                 .putInt(CODE_AT, plain ^ mask)
                 .array());
@@ -113,7 +127,7 @@ public record Seal(Reference reference, String salt, int mask) {
         if (keyIdOf(stored).isEmpty() || !matches(stored)) return Optional.empty();
         byte[] bytes = stored.bytes();
         if (bytes[0] != REFUSED) return reasonIn(stored).map(Obstacle::label);
-        int plain = ByteBuffer.wrap(bytes).getInt(CODE_AT) ^ mask;
+        int plain = ByteBuffer.wrap(bytes).getInt(bytes.length - Integer.BYTES) ^ mask;
         String code =
                 new String(ByteBuffer.allocate(Integer.BYTES).putInt(plain).array(), UTF_8).replace("\0", "");
         return Optional.of(Verdict.byPayee(mask != 0 && isCode(code) ? code : Verdict.SEE_DETAIL));
@@ -124,6 +138,20 @@ public record Seal(Reference reference, String salt, int mask) {
         return hasTag(stored, ACCEPTED) || hasTag(stored, NAMED_AND_ACCEPTED);
     }
 
+    /// Whether a seal's tag is that of a transfer, with a version that a schema may have.
+    public static boolean isLikelyOfTransfer(Reference stored) {
+        return isOfTransfer(stored) && (versionIn(stored) <= LIKELY_VERSIONS || versionIn(stored) == Versions.UNSTATED);
+    }
+
+    /// Of a transfer that [#isAccepted].
+    public static boolean mayBeOfReturn(UUID id, Reference stored) {
+        return Ids.mayBeDerived(id) && !isNamed(stored);
+    }
+
+    private static boolean isOfTransfer(Reference stored) {
+        return !hasTag(stored, REJECTION) && !hasTag(stored, REFUSED);
+    }
+
     /// What is the same in every transfer that a seal binds, by whichever route it was paid.
     public static byte[] untagged(Reference stored) {
         byte[] bytes = stored.bytes();
@@ -132,7 +160,7 @@ public record Seal(Reference reference, String salt, int mask) {
 
     private static boolean hasTag(Reference stored, byte kind) {
         String hex = stored.hex();
-        return hex.length() == 2 * Reference.MAX_BYTES && HexFormat.fromHexDigits(hex, 0, 2) == kind;
+        return hex.length() >= 2 * Reference.MAX_BYTES && HexFormat.fromHexDigits(hex, 0, 2) == kind;
     }
 
     private Reference tagged(byte kind, int number) {
@@ -148,7 +176,8 @@ public record Seal(Reference reference, String salt, int mask) {
 
     /// Whether a stored seal is this one, be it a transfer's or a rejection's.
     boolean matches(Reference stored) {
-        int end = hasTag(stored, REFUSED) ? CODE_AT : isNamed(stored) ? NAME_AT : Reference.MAX_BYTES;
+        int end = Reference.MAX_BYTES;
+        if (!stored.isLongSeal()) end = hasTag(stored, REFUSED) ? CODE_AT : isNamed(stored) ? NAME_AT : end;
         return Arrays.equals(reference.bytes(), Short.BYTES, end, stored.bytes(), Short.BYTES, end);
     }
 
@@ -162,16 +191,13 @@ public record Seal(Reference reference, String salt, int mask) {
     public static boolean binds(Reference reference, byte[] salt, Hash content) {
         OptionalInt keyId = keyIdOf(reference);
         if (keyId.isEmpty() || salt.length != SALT_BYTES) return false;
-        Seal seal = of(keyId.getAsInt(), salt, content);
-        if (isNamed(reference)) return seal.matches(reference);
-        int version = versionIn(reference);
-        return reference.equals(seal.paying(version, null)) || reference.equals(seal.accepted(version, null));
+        return isOfTransfer(reference) && of(keyId.getAsInt(), salt, content).matches(reference);
     }
 
     /// Empty if the reference is no seal.
     public static OptionalInt keyIdOf(Reference reference) {
         var bytes = ByteBuffer.wrap(reference.bytes());
-        if (bytes.remaining() != Reference.MAX_BYTES) return OptionalInt.empty();
+        if (bytes.remaining() < Reference.MAX_BYTES) return OptionalInt.empty();
         boolean isSeal = bytes.getShort() == TAG
                 || versionIn(reference) > 0
                 || isAccepted(reference)

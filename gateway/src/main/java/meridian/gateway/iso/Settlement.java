@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param salt opens the [Seal] of a transaction that is on the ledger; otherwise empty
 /// @param stored the ledger's transfer, if an earlier directory gave it other accounts than those that were sent
 /// @param appliedAt if it is not shown to be paid and yet its id has applied, the height and index; otherwise empty
-/// @param similarAt likewise, if another id has paid this amount under its `TxId`. That may be this payment or another
+/// @param similarAt likewise, if what may be its original has paid under another id.
 public record Settlement(
         UUID id, Answer answer, String salt, Operation.@Nullable Transfer stored, String appliedAt, String similarAt) {
     /// The reason of a transfer that release 1.0.0 paid, which can be compared by accounts and amount only.
@@ -56,7 +56,7 @@ public record Settlement(
     /// For a person who might pay it again. Empty unless [#appliedAt] or [#similarAt] is given.
     public String warning() {
         if (!similarAt.isEmpty())
-            return "its TxId has paid this amount at " + similarAt + ", under another id; check that payment";
+            return "one like it has paid this amount at " + similarAt + ", under another id; check that payment";
         return appliedAt.isEmpty() ? "" : "this id has already applied at " + appliedAt + "; do not pay it again";
     }
 }

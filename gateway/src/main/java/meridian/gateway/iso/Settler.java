@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record Settler(
         Gateway gateway,
         SaltKeys keys,
+        EarlierPayments earlier,
         long startedMs,
         @Nullable ZoneId zone,
         LongSupplier nanoTime,
@@ -121,7 +122,7 @@ public record Settler(
     }
 
     private LedgerCalls calls(Duration timeout) {
-        return new LedgerCalls(gateway, nanoTime, executor, Await.DEFAULT, timeout);
+        return new LedgerCalls(gateway, earlier, nanoTime, executor, Await.DEFAULT, timeout);
     }
 
     private CompletableFuture<List<Settlement>> run(
@@ -131,7 +132,7 @@ public record Settler(
             Await await,
             Duration timeout,
             Function<Attempt, CompletableFuture<List<Settlement>>> way) {
-        var ledger = new LedgerCalls(gateway, nanoTime, executor, await, timeout);
+        var ledger = new LedgerCalls(gateway, earlier, nanoTime, executor, await, timeout);
         return upToDate(instructions, ledger)
                 .thenCompose(_ -> gateway.agents().cutOver() == null
                         ? CompletableFuture.allOf()
@@ -175,7 +176,9 @@ public record Settler(
                     toWrite.stream().mapToLong(decider::provenMsNeededBy).toArray();
             return gateway.hasNewForms() ? ledger.refresh() : ledger.timeReaching(needed);
         }
-        boolean isStale = toWrite.stream().anyMatch(each -> known.bankOf(each) != gateway.bank() || !known.isDue(each));
+        // With no proof yet it cannot know that its seals may be long.
+        boolean isStale = (known.view().timeMillis() == 0 && !known.hasLongSeals())
+                || toWrite.stream().anyMatch(each -> known.bankOf(each) != gateway.bank() || !known.isDue(each));
         return isStale ? ledger.refresh() : completedFuture(known);
     }
 }

@@ -31,6 +31,8 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.FeedEntry.Event;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,9 +66,10 @@ class DeciderTest {
         TxId, founder,  2027-01-09T02:00:00,  2027-01-08, before_cut_over
         TxId, founder,  2027-01-09T02:00:01,  2027-01-08, pay
         TxId, founder,  '',                   2027-01-08, before_cut_over
-        UETR, WONNDEFF, 2027-01-08T11:59:55Z, 2027-01-08, pay
+        UETR, WONNDEFF, 2027-01-08T11:59:55Z, 2027-01-08, before_cut_over
         UETR, WONNDEFF, 2027-01-08T11:59:00Z, 2027-01-08, before_cut_over
-        UETR, WONNDEFF, 2027-01-08T07:00:00,  '',         pay
+        UETR, WONNDEFF, 2027-01-08T07:00:00,  '',         before_cut_over
+        UETR, WONNDEFF, 2027-01-08T12:00:01Z, '',         pay
         UETR, WONNDEFF, 2027-01-08T12:00:01Z, 2027-01-07, before_cut_over
         UETR, MOVEDEFF, 2027-01-08T11:59:55Z, 2027-01-08, before_cut_over
         UETR, MOVEDEFF, 2027-01-08T12:00:01Z, '',         before_cut_over
@@ -174,13 +177,63 @@ class DeciderTest {
     }
 
     @Test
+    void aFlaggedDuplicateIsHeldAsLongAsItsOriginalMayBeFromBeforeTheSwitch() {
+        isFlagged = true;
+        provenMs = Instant.parse("2027-01-15T12:00:00Z").toEpochMilli();
+        assertEquals("before_cut_over", said(read(txId("T"), "founder", "2027-01-14T10:00:00Z", "2027-01-14")));
+        assertEquals("pay", said(read(txId("T"), "founder", "2027-01-15T10:00:00Z", "2027-01-15")));
+    }
+
+    /// Its id has its `EndToEndId` and `MsgId`, so no copy that differs in those can look it up.
+    @Test
+    void whatTheThirdReleasePaidHoldsItsLikeOfThatDay() {
+        cutOver = null;
+        payWithNoName(fresh("<EndToEndId>E</EndToEndId>" + txId("T"), "2027-01-08T11:00:00Z"));
+        assertEquals("PDNG possible_duplicate", said(fresh(txId("T"), "2027-01-08T11:00:00Z")));
+
+        cutOver = new CutOver(100, NOON);
+        Instruction copy = fresh(txId("T"), "2027-01-08T13:00:00Z");
+        assertEquals("PDNG possible_duplicate", said(copy));
+        assertEquals("PDNG possible_duplicate", said(copy.with(FROM, null, null)));
+        assertEquals("PDNG possible_duplicate", said(fresh(txId("T") + UETR, "2027-01-08T13:00:00Z")));
+        assertEquals("pay", said(copy.with(FROM, new AccountId(1, 2), null)));
+        assertEquals("pay", said(read(txId("T"), "founder", "2027-01-09T08:00:00Z", "2027-01-09")));
+    }
+
+    @Test
+    void whatTheSecondReleasePaidWithSurplusSpacesKeepsItsStatusOnceTidied() {
+        cutOver = null;
+        payWithNoName(fresh(txId("T  1"), "2027-01-08T11:00:00Z"));
+        assertEquals("ACSC", said(fresh(txId("T 1"), "2027-01-08T11:00:00Z")));
+        cutOver = new CutOver(100, NOON);
+        assertEquals("ACSC", said(fresh(txId("T 1"), "2027-01-08T13:00:00Z")));
+    }
+
+    @Test
+    void aUetrThatTheFourthReleasePaidWithNoTxIdHoldsItsLikeThatHasNoUetr() {
+        cutOver = CutOver.NONE;
+        payWithNoName(dated(UETR, "2027-01-08"));
+        assertEquals("PDNG possible_duplicate", said(dated(txId("NOTPROVIDED"), "2027-01-08")));
+        assertEquals("pay", said(dated(UETR.replace("5a", "6b"), "2027-01-08")));
+        assertEquals("pay", said(dated(txId("NOTPROVIDED"), "2027-01-09")));
+    }
+
+    @Test
+    void theFeedIsNotNeededForWhatIsDatedWellAfterTheSwitchToVersion4() {
+        cutOver = CutOver.NONE.withFourth(new CutOver(100, NOON));
+        assertNotEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-09")));
+        assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-10")));
+        assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T") + UETR, "2027-01-08")));
+    }
+
+    @Test
     void aUetrPaysWhatWasCancelledUnderItsTxIdAndKeepsItsOwnStatus() {
         cutOver = CutOver.NONE;
         store(new Operation.Cancel(decide(dated(txId("T"), "2027-01-08")).id()), false);
         assertEquals("pay", said(dated(txId("T") + UETR, "2027-01-08")));
 
         carryOut(dated(txId("U") + UETR, "2027-01-08"));
-        carryOut(dated(txId("U"), "2027-01-08"));
+        payWithNoName(dated(txId("U"), "2027-01-08"));
         assertEquals("ACSC", said(dated(txId("U") + UETR, "2027-01-08")));
     }
 
@@ -199,8 +252,8 @@ class DeciderTest {
         UUID paid = spaced.identity().formerId();
         store(new Operation.Cancel(spaced.identity().tidyId(), new Reference("0b" + Ids.compact(paid))), false);
         store(
-                new Decision.Pay(paid, spaced.formerContent(), spaced, null)
-                        .operation(KEYS.seal(spaced.formerContent())),
+                new Decision.Pay(paid, spaced.formerContent(), spaced)
+                        .operation(KEYS.seal(spaced.formerContent()), payers()),
                 false);
 
         for (String spacing : List.of("T 1", "T  1", "T   1")) {
@@ -252,14 +305,28 @@ class DeciderTest {
 
     private UUID carryOut(Instruction sent) {
         var write = (Decision.Write) decide(sent);
-        store(write.operation(KEYS.seal(write.content())), false);
+        store(write.operation(KEYS.seal(write.content()), payers()), false);
         return write.id();
+    }
+
+    /// As earlier releases did.
+    private void payWithNoName(Instruction sent) {
+        var pay = (Decision.Pay) decider().decide(sent);
+        UUID id = cutOver == null ? sent.identity().formerId() : pay.id();
+        Reference seal = KEYS.seal(pay.content()).reference();
+        store(new Operation.Transfer(id, FROM, TO, sent.amount(), Operation.NO_DEADLINE, seal, false), false);
     }
 
     private void store(Operation operation, boolean isOfFirstRelease) {
         Outcome outcome = operation instanceof Operation.Cancel ? Outcome.CANCELLED : Outcome.APPLIED;
         var answer = Answer.certified(outcome, 7, 0, true, Basis.COMMIT);
-        ledger.put(operation.id(), new Stored(operation, answer, NOON - 1, isOfFirstRelease));
+        var stored = new Stored(operation, answer, NOON - 1, isOfFirstRelease);
+        ledger.put(operation.id(), stored);
+        if (!(operation instanceof Operation.Transfer paid)) return;
+        long timeMs = cutOver == null ? FeedEntry.NO_TIME : stored.timeMs();
+        var debit = new FeedEntry(
+                7, 0, Event.TRANSFER, false, paid.id(), FROM, TO, paid.amount(), 0, 0, paid.reference(), timeMs);
+        EarlierPayments.keysOf(debit, genesis).forEach(key -> ledger.put(key, stored));
     }
 
     private String said(Instruction sent) {

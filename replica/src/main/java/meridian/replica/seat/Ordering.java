@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Committee;
@@ -26,6 +27,7 @@ import meridian.protocol.message.ConsensusMessage.RelayedBatch;
 import meridian.protocol.message.ConsensusMessage.RestartAnswer;
 import meridian.protocol.message.ConsensusMessage.RestartQuery;
 import meridian.protocol.message.Message;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.vote.Certificate;
@@ -291,6 +293,7 @@ public final class Ordering implements Part {
         node.health()
                 .heard(from, message, arrivedNanos, loop.wallMillis() - (loop.nanoTime() - arrivedNanos) / 1_000_000);
         switch (message) {
+            case RelayedBatch(var batch) when !isReadable(batch) -> {}
             case RelayedBatch(var batch)
             when service != null && service.seat().others().contains(from) -> {
                 admit(new Pooled(batch, arrivedNanos), service.relayed(from, batch) ? Source.AWAITED : Source.RELAYED);
@@ -307,7 +310,13 @@ public final class Ordering implements Part {
     }
 
     private void admitChecked(Pooled pooled) {
-        if (admit(pooled, Source.BANK)) checks.pooled(pooled.batch());
+        if (isReadable(pooled.batch()) && admit(pooled, Source.BANK)) checks.pooled(pooled.batch());
+    }
+
+    /// By every release that may still run. No other reaches a block that this member votes for.
+    private boolean isReadable(Batch batch) {
+        return (standing != null && standing.membership().hasFourthRules())
+                || !Operations.haveLongSeal(batch.operations());
     }
 
     private boolean admit(Pooled pooled, Source source) {

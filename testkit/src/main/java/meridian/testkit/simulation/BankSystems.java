@@ -111,7 +111,7 @@ public final class BankSystems {
         }
 
         Settler settler() {
-            return new Settler(core, keys, 0, null, loop::nanoTime, loop::post);
+            return new Settler(core, keys, new FeedSearch(core), 0, null, loop::nanoTime, loop::post);
         }
     }
 

@@ -33,6 +33,7 @@ import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.operation.AccountId;
 
 /// What a gateway process does with a pacs.008, on a simulated gateway.
@@ -66,7 +67,14 @@ record MessageDesk(World world, int bank) {
                 .toList();
         instructions.forEach(instruction -> announce(instruction, payers, gateway));
         gateway.process().run(() -> {
-            var _ = new Settler(gateway.core(), KEYS, 0, null, world.scheduler()::nowNanos, Runnable::run)
+            var _ = new Settler(
+                            gateway.core(),
+                            KEYS,
+                            new FeedSearch(gateway.core()),
+                            0,
+                            null,
+                            world.scheduler()::nowNanos,
+                            Runnable::run)
                     .settle(instructions, Rejecting.ALL, null, Await.DEFAULT, timeout)
                     // A step of its own, since a future would swallow a failed check.
                     .whenComplete((settlements, failure) -> world.scheduler().after(Duration.ZERO, () -> {
@@ -90,13 +98,13 @@ record MessageDesk(World world, int bank) {
                                         AgentKey.bic(bic),
                                         AgentEntry.EARLIEST,
                                         known.roster().nameOfBank(bank))));
-        for (CutOver cutOver : new CutOver[] {null, CutOver.NONE}) {
+        for (CutOver cutOver : new CutOver[] {null, CutOver.NONE, CutOver.foundedOn(FourthRules.VERSION)}) {
             var view = new AgentView(register, cutOver, AFTER_EVERY_DATE);
             var decider =
                     new Decider(new Payers(known.genesis(), known.roster(), view), bank, Rejecting.ALL, Past.ASSUMED);
             if (!(decider.decide(instruction) instanceof Decision.Write write)) continue;
             Stream.concat(
-                            Stream.of(write.operation(KEYS.seal(write.content()))),
+                            Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),
                             decider.idsOf(instruction).stream().map(Stored::sequelTo))
                     .forEach(operation -> {
                         var _ = world.checker()

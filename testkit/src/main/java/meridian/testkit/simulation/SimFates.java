@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -44,6 +45,14 @@ final class SimFates implements FateStore {
                 .stream()
                 .flatMap(ofPayer -> ofPayer.stream().limit(MOST_OF_A_NAME))
                 .toList();
+    }
+
+    @Override
+    public Optional<Fate> lastNamed(long name, int payer) {
+        return byName.stream()
+                .filter(each -> each.name() == name && each.fate().payer() == payer)
+                .map(Named::fate)
+                .reduce((_, later) -> later);
     }
 
     @Override

@@ -31,6 +31,7 @@ import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.BalanceProof;
@@ -218,7 +219,9 @@ public final class SimGateway extends Host {
         List<Consumer<Answer>> checks =
                 operations.stream().map(each -> arrived(each, ids, await)).toList();
         payments.forEach(Payment::called);
-        call(gateway -> gateway.submit(operations, await, CALL_TIMEOUT), answers -> {
+        var packed = new OperationsBuilder(bank, operations.size());
+        operations.forEach(packed::addSealed);
+        call(gateway -> gateway.submit(packed.packed(), null, await, CALL_TIMEOUT), answers -> {
             for (int i = 0; i < payments.size(); i++) {
                 Answer answer = answers == null ? NO_ANSWER : answers.get(i);
                 checks.get(i).accept(answer);

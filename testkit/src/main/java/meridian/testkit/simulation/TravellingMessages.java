@@ -1,6 +1,5 @@
 package meridian.testkit.simulation;
 
-import static java.util.Objects.requireNonNull;
 import static meridian.testkit.invariant.Promise.STATUS_IS_OF_WHAT_WAS_SENT;
 
 import java.time.Duration;
@@ -32,7 +31,6 @@ public final class TravellingMessages {
 
     public static final int PAYEE = 1;
 
-    private static final long UNDER_WAY_MS = 10_000;
     private static final Pattern STATUS = Pattern.compile("<TxSts>(\\w+)<(?:.*<ClrSysRef>([^<]+))?");
 
     private enum Kind {
@@ -49,6 +47,7 @@ public final class TravellingMessages {
     private final List<Original> originals = new ArrayList<>();
     private final Map<Original, String> places = new HashMap<>();
     private final Map<Original, String> finalStatuses = new HashMap<>();
+    private final Map<String, SimBank> winners = new HashMap<>();
     private @Nullable CutOver cutOver;
 
     public TravellingMessages(Consortium consortium, Dice dice) {
@@ -68,19 +67,22 @@ public final class TravellingMessages {
                 dice.chance(0.1)));
     }
 
-    /// One from before the cut-over is spared three changes, each a limit in `docs/resends.md`: a new stamp,
-    /// any new key at a gateway that still goes by the old rules, and another spelling of the agent of a UETR
-    /// that was under way.
+    /// Release 3.0.0 paid for this agent at that bank.
+    public void wasWon(String bic, SimBank bank) {
+        winners.put(bic, bank);
+    }
+
     public void sendCopy(long nowMs) {
         if (originals.isEmpty()) return;
         Original original = dice.chance(0.4) ? originals.getLast() : dice.pick(originals);
-        SimGateway gateway = dice.pick(dice.pick(consortium.banks()).gateways());
-        boolean isOld = mayBeHeld(original);
-        boolean mayAlter = !isOld || cutOverAt(gateway) != null;
-        boolean mayRespell = mayAlter && !(isOld && original.kind == Kind.UETR && wasUnderWay(original));
-        Instant created = !isOld && dice.chance(0.4) ? Instant.ofEpochMilli(nowMs) : original.created;
-        boolean mayRebulk = original.kind == Kind.UETR || (original.kind == Kind.TX_ID && mayAlter);
-        String messageId = mayRebulk && dice.chance(0.4) ? "again" : "first";
+        SimBank bank = dice.pick(consortium.banks());
+        SimGateway gateway = dice.pick(bank.gateways());
+        // No bank sees another's ids. So one from before the register goes to another bank than it had then only with
+        // its own stamp, and with its own spelling until that bank knows of the cut-over.
+        boolean isAstray = mayBeHeld(original) && !bank.equals(winners.getOrDefault(original.bic, consortium.bank(0)));
+        boolean mayRespell = !isAstray || cutOverAt(gateway) != null;
+        Instant created = !isAstray && dice.chance(0.4) ? Instant.ofEpochMilli(nowMs) : original.created;
+        String messageId = original.kind != Kind.NEITHER && dice.chance(0.4) ? "again" : "first";
         String named = mayRespell && !original.bic.isEmpty() && dice.chance(0.2)
                 ? "bank:" + dice.pick(consortium.banks())
                 : "";
@@ -108,10 +110,6 @@ public final class TravellingMessages {
         if (original.kind == Kind.UETR && original.bic.isEmpty()) return false;
         CutOver known = cutOver();
         return known == null || (!known.isNone() && original.created.toEpochMilli() <= known.timeMillis());
-    }
-
-    private boolean wasUnderWay(Original original) {
-        return original.created.toEpochMilli() >= requireNonNull(cutOver).timeMillis() - UNDER_WAY_MS;
     }
 
     /// Sends each as it was made to every bank.

@@ -17,6 +17,7 @@ import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.FeedSearch;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
@@ -71,7 +72,8 @@ class SpareAnswersTest {
         Instruction announcement = transaction(uetr).with(null, null, Obstacle.SETTLED_ELSEWHERE);
         bank.submit(new Operation.Transfer(uetr, new AccountId(0, 1), new AccountId(0, 2), 2));
         var rejection = new Decision.Reject(Ids.ofAnnouncement(uetr), Hash.ZERO, Obstacle.SETTLED_ELSEWHERE);
-        var _ = consortium.awaitCertificate(bank.submit(rejection.operation(keys.seal(Hash.ZERO))));
+        var _ = consortium.awaitCertificate(
+                bank.submit(rejection.operation(keys.seal(Hash.ZERO), Payers.of(consortium.genesis()))));
 
         List<Settlement> said = bank.awaitRead(_ -> settler()
                 .askAndSettle(
@@ -82,7 +84,14 @@ class SpareAnswersTest {
     }
 
     private Settler settler() {
-        return new Settler(spare.core(), keys, 0, null, () -> consortium.now().toNanos(), Runnable::run);
+        return new Settler(
+                spare.core(),
+                keys,
+                new FeedSearch(spare.core()),
+                0,
+                null,
+                () -> consortium.now().toNanos(),
+                Runnable::run);
     }
 
     private Instruction transaction(UUID id) {
@@ -101,8 +110,8 @@ class SpareAnswersTest {
     }
 
     private Operation transferOf(Instruction sent) {
-        return new Decision.Pay(sent.identity().formerId(), sent.content(), sent, null)
-                .operation(keys.seal(sent.content()));
+        return new Decision.Pay(sent.identity().formerId(), sent.content(), sent)
+                .operation(keys.seal(sent.content()), Payers.of(consortium.genesis()));
     }
 
     private List<Answer> atTheSpare(List<Instruction> sent, Duration timeout) {

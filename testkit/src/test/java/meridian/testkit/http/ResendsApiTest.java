@@ -170,7 +170,7 @@ class ResendsApiTest extends MessagesOverHttp {
         assertEquals(List.of(status), statusesWithReasons(report));
         assertNotEquals(field(first, "StsId"), field(report, "StsId"));
         String place = field(first, "ClrSysRef").getFirst();
-        assertTrue(report.contains("its TxId has paid this amount at " + place + ", under another id"), report);
+        assertTrue(report.contains("one like it has paid this amount at " + place + ", under another id"), report);
         assertFalse(report.contains("already applied"), report);
     }
 

@@ -36,7 +36,7 @@ class IdentityTest {
     private static final int DAYS = 4;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("identity.seeds", 8));
+        return LongStream.range(0, Long.getLong("identity.seeds", 12));
     }
 
     @ParameterizedTest
@@ -55,7 +55,7 @@ class IdentityTest {
         Run(long seed) {
             isUpgraded = seed % 2 == 0;
             consortium = Simulation.withSeed(seed)
-                    .rules(isUpgraded ? 2 : 3)
+                    .rules(isUpgraded ? 2 : seed % 4 == 1 ? 3 : 4)
                     .cores(4)
                     .standbys(1)
                     .banks(3)
@@ -132,8 +132,9 @@ class IdentityTest {
                     "pacs.008-agent/1",
                     out -> out.text("claim").text(bic).text("").text("").text("won"));
             UUID id = Vocabulary.reserved(new UUID(hash.a(), (hash.b() & ~(1L << 62)) | Long.MIN_VALUE));
-            consortium.awaitCertificate(
-                    dice.pick(consortium.banks()).submit(new Operation.Cancel(id, new Reference("6d61726b"))));
+            SimBank winner = dice.pick(consortium.banks());
+            messages.wasWon(bic, winner);
+            consortium.awaitCertificate(winner.submit(new Operation.Cancel(id, new Reference("6d61726b"))));
         }
 
         private void register(List<String> bics, LocalDate firstDay) {

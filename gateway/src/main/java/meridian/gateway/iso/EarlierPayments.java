@@ -1,0 +1,38 @@
+package meridian.gateway.iso;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.protocol.genesis.FourthRules;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
+import meridian.protocol.proof.FeedEntry;
+
+/// What a bank paid by message before version 4 of the rules, as its feed shows it. An earlier release may have indexed
+/// those, and so under their ids alone. See [Kinship#inFeed].
+public interface EarlierPayments {
+    /// For those of these keys that any payment has, the id of the last, at the newest height. It fails as a gateway's
+    /// read does.
+    CompletableFuture<Map<UUID, UUID>> under(List<UUID> keys, Duration timeout);
+
+    /// A payment is kept under its seal's name or, with none, under its accounts and amount.
+    static List<UUID> keysOf(FeedEntry entry, Genesis genesis) {
+        Reference seal = entry.reference();
+        if (entry.payee() || entry.event() != FeedEntry.Event.TRANSFER || seal.isLongSeal()) return List.of();
+        if (FourthRules.holdUnder(genesis.rulesVersion())) return List.of();
+        OptionalLong name = Seal.shortNameIn(seal);
+        if (name.isPresent()) return List.of(SealNames.idOf(name.getAsLong(), entry.amount()));
+        boolean underUetr = !Ids.mayBeDerived(entry.id());
+        // From version 3 on, a derived id is itself a name.
+        if (!underUetr && entry.timeMs() != FeedEntry.NO_TIME) return List.of();
+        boolean mayBeOfFirstRelease = !underUetr && seal.isEmpty() && genesis.rulesVersion() == 1;
+        if (Seal.keyIdOf(seal).isEmpty() && !mayBeOfFirstRelease) return List.of();
+        return List.of(
+                Ids.ofLookalike(underUetr, entry.account(), entry.counterparty(), entry.amount()),
+                Ids.ofLookalike(underUetr, entry.account(), null, entry.amount()));
+    }
+}

@@ -1,0 +1,243 @@
+package meridian.gateway.iso;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import meridian.gateway.iso.Message.Transaction;
+import meridian.protocol.agent.CutOver;
+import meridian.protocol.operation.SealNames;
+import org.jspecify.annotations.Nullable;
+
+/// The rule for copies: **two transactions of one amount are one payment if they agree in the best name that both
+/// have.** The best is the UETR. Next is the `TxId` with its day and the debtor's agent, and last the `MsgId` with its
+/// day, the `EndToEndId` and the `InstrId`. An agent is compared likewise, by the best identifier that both give.
+/// An agent or an `InstrId` that either lacks is no disagreement.
+///
+/// Only a transaction's own best name gives its id. So its transfer's seal carries the others, the bank's index of ids
+/// takes them from there, and a copy looks under every name that its original may have left.
+final class Kinship {
+    /// Before a qualifier that a transaction has beside a better one, so that only a copy which has lost that finds it.
+    /// No text begins like it.
+    private static final String LESSER = "\n";
+
+    /// Which names a transaction has, beside that of its message. Seals hold these positions, so they never change.
+    private enum Naming {
+        BOTH(true, true),
+        UETR(true, false),
+        TX_ID(false, true),
+        NEITHER(false, false);
+
+        final boolean hasUetr;
+        final boolean hasTxId;
+
+        Naming(boolean hasUetr, boolean hasTxId) {
+            this.hasUetr = hasUetr;
+            this.hasTxId = hasTxId;
+        }
+
+        static Naming of(Identity identity) {
+            if (identity.transactionId().isEmpty()) return identity.hasUetr() ? UETR : NEITHER;
+            return identity.hasUetr() ? BOTH : TX_ID;
+        }
+
+        int bitWith(String instructionId) {
+            return 1 << (2 * ordinal() + (instructionId.isEmpty() ? 1 : 0));
+        }
+    }
+
+    /// An id under which the bank may have paid this payment.
+    ///
+    /// @param isSure whether what has paid there is this payment beyond doubt, since both have the same best name
+    /// @param sinceMs what was paid earlier is another payment
+    record Kin(UUID id, boolean isSure, long sinceMs) {
+        Kin(UUID id, boolean isSure) {
+            this(id, isSure, Long.MIN_VALUE);
+        }
+    }
+
+    /// A name short of its day and of its *qualifier*, which is the agent or the `InstrId`.
+    ///
+    /// @param given the qualifiers that the transaction has, the best first
+    /// @param blanks what stands for none
+    private record Stem(BiFunction<String, String, UUID> withQualifierAndDay, List<String> given, List<String> blanks) {
+        long name(Naming naming, String qualifier, String day) {
+            return Seal.shortName(withQualifierAndDay.apply(qualifier, day)) + naming.ordinal();
+        }
+
+        List<String> stated() {
+            return given.stream().filter(each -> !blanks.contains(each)).toList();
+        }
+
+        /// The first is that of its id, even if that is a blank. The least of all is to have none.
+        List<String> left() {
+            var all = new ArrayList<>(List.of(given.getFirst()));
+            for (String each : stated()) {
+                if (!each.equals(given.getFirst())) all.add(LESSER + each);
+            }
+            if (!stated().isEmpty()) all.add(LESSER);
+            return all;
+        }
+
+        /// The best of an original that had no more than this one.
+        List<String> sameOrLess() {
+            return Stream.concat(stated().stream(), blanks.stream()).toList();
+        }
+
+        List<String> sought() {
+            String best = stated().isEmpty() ? "" : stated().getFirst();
+            return Stream.concat(sameOrLess().stream(), Stream.of(LESSER + best))
+                    .toList();
+        }
+    }
+
+    private final Instruction sent;
+    private final Identity identity;
+    private final Payers payers;
+
+    Kinship(Instruction sent, Payers payers) {
+        this.sent = sent;
+        this.payers = payers;
+        identity = sent.identity();
+    }
+
+    /// Two transactions of one message are two payments, though they share its name. So this gives for each a bit for
+    /// every other set of identifiers that one with its `EndToEndId` and amount has there.
+    static ToIntFunction<Transaction> unlikeIn(Message message) {
+        if (message.transactions().size() == 1) return _ -> 0;
+        Function<Transaction, String> name =
+                each -> each.identity().endToEndId() + "\n" + each.amount().stripTrailingZeros();
+        ToIntFunction<Transaction> bit =
+                each -> Naming.of(each.identity()).bitWith(each.identity().instructionId());
+        var bits = new HashMap<String, Integer>();
+        for (Transaction each : message.transactions())
+            bits.merge(name.apply(each), bit.applyAsInt(each), (a, b) -> a | b);
+        return each -> bits.getOrDefault(name.apply(each), 0) & ~bit.applyAsInt(each);
+    }
+
+    /// What its transfer's seal is to carry.
+    Seal.Names names() {
+        boolean isLong = payers.hasLongSeals();
+        if (identity.identifiers().isEmpty()) return new Seal.Names(List.of(), false, isLong);
+        Naming own = Naming.of(identity);
+        List<Long> byTxId = own.hasTxId ? leftBy(byTxId()) : List.of();
+        List<Long> byMessage = leftBy(byMessage());
+        List<Long> all = Stream.concat(byTxId.stream(), byMessage.stream()).toList();
+        if (isLong) return new Seal.Names(all, own == Naming.BOTH, true);
+        // A short seal has room for one, so it takes what is left when a copy loses the least.
+        boolean canLoseAgent = byTxId.size() > 1 && !identity.payerAgent().equals(identity.debtorAgent());
+        long nearest = switch (own) {
+            case BOTH, UETR -> all.getFirst();
+            case TX_ID ->
+                !payers.hasSwitched() ? all.getFirst() : canLoseAgent ? byTxId.getLast() : byMessage.getFirst();
+            case NEITHER -> all.getLast();
+        };
+        return new Seal.Names(List.of(nearest), own == Naming.BOTH, false);
+    }
+
+    /// Where the bank's index of ids may have it. Its own id may be among them.
+    List<Kin> inIndex() {
+        if (identity.identifiers().isEmpty()) return List.of();
+        List<Kin> all = byName();
+        if (payers.hasHadShortSeals()) addLesserIds(all);
+        return all;
+    }
+
+    /// Where [EarlierPayments] may have it. Empty if it is dated after all that earlier releases can have paid.
+    List<Kin> inFeed() {
+        if (identity.identifiers().isEmpty() || !mayBePaidBy(payers.view().fourth())) return List.of();
+        Naming own = Naming.of(identity);
+        var all = new ArrayList<Kin>();
+        if (!own.hasUetr) {
+            all.addAll(byName());
+            addLookalike(all, true);
+        }
+        boolean mayBeRespaced = !own.hasUetr && payers.genesis().admitsEarlierReleases();
+        if ((own.hasTxId || mayBeRespaced) && mayBePaidBy(payers.view().cutOver())) addLookalike(all, false);
+        return all;
+    }
+
+    private List<Long> leftBy(Stem stem) {
+        return stem.left().stream()
+                .map(qualifier -> stem.name(Naming.of(identity), qualifier, identity.dayOfNames()))
+                .toList();
+    }
+
+    private List<Kin> byName() {
+        Naming own = Naming.of(identity);
+        Stem byTxId = byTxId();
+        Stem byMessage = byMessage();
+        List<String> days = identity.daysOfCopies();
+        var all = new ArrayList<Kin>();
+        for (Naming other : Naming.values()) {
+            if (own.hasUetr && other.hasUetr) continue;
+            boolean isByTxId = own.hasTxId && other.hasTxId;
+            Stem best = isByTxId ? byTxId : byMessage;
+            for (String qualifier : best.sought()) {
+                if (!isByTxId && isInItsMessage(other, qualifier)) continue;
+                for (String day : days)
+                    all.add(new Kin(SealNames.idOf(best.name(other, qualifier, day), sent.amount()), other == own));
+            }
+        }
+        return all;
+    }
+
+    /// A short seal lacks most names, but an original that had less than this copy is found by its id.
+    private void addLesserIds(List<Kin> all) {
+        Naming own = Naming.of(identity);
+        if (own.hasTxId) {
+            Stem stem = byTxId();
+            for (String agent : stem.sameOrLess()) {
+                for (String day : identity.daysOfCopies())
+                    all.add(new Kin(stem.withQualifierAndDay.apply(agent, day), !own.hasUetr));
+            }
+        }
+        // Tidy ids have no day, so for any other kind of name the time of payment stands in.
+        long sinceMs = own == Naming.NEITHER ? Long.MIN_VALUE : identity.earliestPaymentMs();
+        for (String instructionId : byMessage().sameOrLess()) {
+            if (own.hasTxId && payers.isUpgraded()) {
+                for (UUID id : identity.tidyIdsWith(instructionId, identity.transactionId()))
+                    all.add(new Kin(id, false));
+            }
+            if (isInItsMessage(Naming.NEITHER, instructionId)) continue;
+            for (UUID id : identity.tidyIdsWith(instructionId, ""))
+                all.add(new Kin(id, own == Naming.NEITHER, sinceMs));
+        }
+    }
+
+    private boolean isInItsMessage(Naming naming, String instructionId) {
+        return (sent.twins().unlike() & naming.bitWith(instructionId)) != 0;
+    }
+
+    /// An earlier release left no name of some payments, so one between the same accounts may be this one.
+    private void addLookalike(List<Kin> all, boolean underUetr) {
+        if (sent.from() == null) return;
+        UUID id = Ids.ofLookalike(underUetr, sent.from(), sent.to(), sent.amount());
+        all.add(new Kin(id, false, identity.earliestPaymentMs()));
+    }
+
+    private boolean mayBePaidBy(@Nullable CutOver cutOver) {
+        return cutOver == null || (!cutOver.isNone() && identity.mayBePaidBy(cutOver.timeMillis()));
+    }
+
+    private Stem byTxId() {
+        String transactionId = identity.transactionId();
+        return new Stem(
+                (agent, day) -> Ids.ofTransaction(agent, transactionId, day),
+                identity.agentNames(payers.genesis().roster()),
+                Identity.BLANK_AGENTS);
+    }
+
+    private Stem byMessage() {
+        String messageId = identity.messageId();
+        String endToEndId = identity.endToEndId();
+        return new Stem(
+                (instructionId, day) -> Ids.ofMessageName(messageId, instructionId, endToEndId, day),
+                List.of(identity.instructionId()),
+                List.of(""));
+    }
+}
