@@ -62,7 +62,11 @@ public final class PostAccess {
         return call(
                 timeout,
                 deadline -> position.read(
-                        engine.certificates, () -> engine.reads.provenPage(fromHeight, 0, deadline), Page::new));
+                        engine.certificates,
+                        () -> engine.reads
+                                .provenPage(fromHeight, 0, deadline)
+                                .thenCompose(page -> engine.rosters.named(page, deadline)),
+                        Page::new));
     }
 
     /// Asks the bank's writer. It gives for each the ledger time by which that payer may pay, or [Reservation#NOT_YET].

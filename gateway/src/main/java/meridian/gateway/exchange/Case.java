@@ -165,7 +165,7 @@ final class Case {
         return version.startsWith(Kind.BANK_TRANSFER.type());
     }
 
-    /// Goes on where a copy that is overdue left off.
+    /// Goes on where a copy with an earlier deadline left off.
     void succeed(Case earlier) {
         wasHandedOut = earlier.wasHandedOut;
         if (earlier.isRefused) return;

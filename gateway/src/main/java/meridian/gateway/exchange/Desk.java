@@ -148,7 +148,7 @@ final class Desk implements Credits.Listener {
     /// One that there is no room for is dropped, which its payer takes for silence.
     private void take(Line line, Case made) {
         Case known = open.get(made.ticket.ref());
-        if (known != null && !(known.isOverdue && made.ticket.deadlineMs() > known.ticket.deadlineMs())) {
+        if (known != null && made.ticket.deadlineMs() <= known.ticket.deadlineMs()) {
             known.madeOn(line);
             answer(known);
             return;
@@ -156,6 +156,8 @@ final class Desk implements Credits.Listener {
         if (!hasRoomFor(made) || made.ticket.deadlineMs() - nowMs() > LONGEST_OFFER_MS) return;
         if (known != null) {
             made.succeed(known);
+            known.lines.forEach(made::madeOn);
+            putAway(known);
             forget(known);
         }
         made.madeOn(line);
@@ -202,7 +204,10 @@ final class Desk implements Credits.Listener {
         Fate fate = open.containsKey(ticket.ref()) || !credits.hasCaughtUp()
                 ? null
                 : credits.fateOf(ticket, 0, credits.fatesOf(ticket.id()));
-        if (fate == null) inquiriesAt(ticket.payer()).ask(ticket);
+        // The ticket of an earlier copy would have the payer cancel a later one that is still open.
+        Case latest = open.get(ticket.ref());
+        Ticket asked = latest == null ? ticket : latest.ticket;
+        if (fate == null) inquiriesAt(asked.payer()).ask(asked);
         return fate;
     }
 

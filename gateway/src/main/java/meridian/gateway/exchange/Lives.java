@@ -121,8 +121,8 @@ public final class Lives {
                 }
             } catch (RuntimeException e) {
                 ground.failed(e);
-                end();
                 thread.after(PAUSE_AFTER_FAILURE, Lives.this::wake);
+                end();
             }
         }
 

@@ -107,7 +107,7 @@ public final class BankSystems {
 
         @Override
         public void failed(RuntimeException cause) {
-            throw cause;
+            if (!spool.fates.isFailing || !(cause instanceof UnavailableException)) throw cause;
         }
 
         Settler settler() {

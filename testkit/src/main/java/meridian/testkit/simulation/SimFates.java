@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import meridian.client.UnavailableException;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.FateStore;
 
@@ -19,6 +20,7 @@ final class SimFates implements FateStore {
     private Position position = Position.START;
     private int processes;
     long lookUps;
+    boolean isFailing;
 
     void newProcess() {
         if (processes++ % 2 == 0) clear();
@@ -57,6 +59,7 @@ final class SimFates implements FateStore {
 
     @Override
     public void write(Map<UUID, List<Fate>> fates, List<Named> named, Position next) {
+        if (isFailing) throw new UnavailableException("the index of credits failed");
         byId.putAll(fates);
         byName.addAll(named);
         position = next;

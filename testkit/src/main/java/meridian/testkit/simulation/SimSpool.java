@@ -30,6 +30,11 @@ public final class SimSpool implements Spool {
                 new String(sound, ISO_8859_1).replace(text, damaged).getBytes(ISO_8859_1));
     }
 
+    /// Meanwhile the index of credits cannot be written, as on a full disk.
+    public void setIndexFailing(boolean fails) {
+        fates.isFailing = fails;
+    }
+
     /// How often the index of credits has been asked for an id.
     public long lookUps() {
         return fates.lookUps;

@@ -7,6 +7,7 @@ import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import meridian.client.post.Post;
 import meridian.gateway.exchange.Delivery;
@@ -81,6 +82,19 @@ class HostileLettersTest {
         consortium.runFor(ofSeconds(1));
 
         assertIsPaid(open);
+    }
+
+    /// An outcome that cannot be written would fail each page that it is on.
+    @Test
+    void noOfferIsShownWhoseStatusCannotBeWritten() {
+        banks.systems.resume(banks.payee);
+        var offer = new Offer(2, Correspondents.offerOf(1).id());
+        String xml =
+                banks.systems.pacs008(offer, PAYEE, 1).replace("<PmtId>", "<PmtId><EndToEndId>a&#1;b</EndToEndId>");
+        new Pen(2).offer(offer.id(), "<?xml version='1.1'?>" + xml);
+        consortium.runFor(ofSeconds(2));
+
+        assertEquals(List.of(), banks.peek(banks.payee).messages());
     }
 
     @Test

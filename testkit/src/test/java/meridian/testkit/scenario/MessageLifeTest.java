@@ -2,17 +2,22 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
+import static meridian.testkit.scenario.Correspondents.LONG;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import meridian.gateway.exchange.Courier.Reach;
+import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.Spool;
 import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.PostMessage;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.Consortium;
@@ -170,8 +175,41 @@ class MessageLifeTest {
     }
 
     @Test
-    void aTicketEndsThoughThePayersNewGatewayHasNeverUsedMessages() {
+    void waitingMessagesGoOutAfterAFailureThoughTheirBankMakesNoCall() {
+        assertEquals(Reach.NOT_REACHED, banks.recall(PAYEE));
+        payer.spool().setIndexFailing(true);
+        consortium.runFor(ofSeconds(12));
+        payer.spool().setIndexFailing(false);
+        banks.systems.resume(payee);
+        consortium.runFor(ofSeconds(12));
+
+        assertEquals(List.of("camt.056"), banks.take(payee));
+    }
+
+    @Test
+    void aRestampedCopyOfAnOpenOfferHasItsOwnDeadline() {
+        Ticket first = banks.offered(5);
+        payer.kill();
+        payer.start();
+        consortium.runFor(ofSeconds(3));
+        Offer offer = Correspondents.offerOf(5);
+        var statuses = new ArrayList<Pacs002.Entry>();
+        banks.systems.send(payer, offer, banks.systems.pacs008(offer, PAYEE, 5), LONG, statuses::add);
+        consortium.runFor(ofSeconds(2));
+        var shown = (Delivery.Offered) banks.peek(payee).messages().getFirst();
+        assertTrue(shown.ticket().deadlineMs() > first.deadlineMs());
+
+        consortium.runFor(ofSeconds(3));
+        banks.systems.judge(payee, first, "");
+        consortium.await("its status", () -> !statuses.isEmpty());
+        assertEquals(Verdict.PAID, statuses.getFirst().verdict());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false})
+    void aTicketEndsThoughThePayersNewGatewayHasNeverUsedMessages(boolean hasAnotherSecret) {
         Ticket ticket = banks.offered(5);
+        if (hasAnotherSecret) banks.systems.giveOwnSecret(payer, new Hash(1, 2, 3, 4));
         payer.wipe();
         payer.start();
         banks.systems.standBy(payer);
