@@ -43,6 +43,8 @@ export class Addresses {
       if ("failure" in ending) return wasNeverSent(ending.failure) ? 0 : 2;
       return isRejection(ending.value) ? 1 : suffices(ending.value) ? 4 : 3;
     };
+    const first = this.#current;
+    let rankOfFirst = -1;
     let best: Ending<T> | undefined;
     try {
       while (untried.length > 0 || underWay.size > 0) {
@@ -64,13 +66,15 @@ export class Addresses {
           return ending.value;
         }
         if ("failure" in ending) this.#failedAt.set(ending.position, performance.now());
+        if (ending.position === first) rankOfFirst = rank(ending);
         if (best === undefined || (rank(best) < 4 && rank(ending) >= rank(best))) best = ending;
       }
     } finally {
       over.abort();
     }
     if (best === undefined || "failure" in best) throw best?.failure;
-    if (!isRejection(best.value)) this.#current = best.position;
+    // An answer that is no better than its own draws no call away from the gateway that has served.
+    if (!isRejection(best.value) && rank(best) > rankOfFirst) this.#current = best.position;
     return best.value;
   }
 

@@ -22,6 +22,7 @@ import {
   type Query,
   type Reply,
   request,
+  UNSERVED,
 } from "./http.js";
 import { Messages } from "./messages.js";
 import { plainAccount, settles, type Transfer } from "./transfer.js";
@@ -128,15 +129,6 @@ function ifShed(call: Promise<unknown>, refusal: unknown): Promise<unknown> {
 
 const UNSENT = new Set(["refused", "unknown", "invalid"]);
 const FINAL = new Set(["applied", "declined", "cancelled", "conflict", "expired"]);
-
-const UNSERVED = new Set([
-  "no_quorum",
-  "not_the_writer",
-  "stopped",
-  "key_not_in_force",
-  "key_unavailable",
-  "chain_stuck",
-]);
 
 const higher = (one: bigint, other: bigint) => (one > other ? one : other);
 

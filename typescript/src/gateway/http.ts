@@ -29,6 +29,16 @@ export class Restarted extends GatewayError {
   }
 }
 
+/** The reasons for an open answer that the bank's other gateway may not share. */
+export const UNSERVED = new Set([
+  "no_quorum",
+  "not_the_writer",
+  "stopped",
+  "key_not_in_force",
+  "key_unavailable",
+  "chain_stuck",
+]);
+
 export type Query = Record<string, string>;
 export type Reply = { status: number; text: string; stale: boolean; headers: Headers };
 

@@ -5,7 +5,7 @@ import type { Receipt } from "../proof/receipt.js";
 import { parseJson, shaped } from "../wire/json.js";
 import { check } from "../wire/unproven.js";
 import type { Addresses } from "./addresses.js";
-import { type Call, jsonOf, type Reply, request } from "./http.js";
+import { type Call, jsonOf, type Reply, request, UNSERVED } from "./http.js";
 import { type PaymentStatus, type Return, returnOf, statusesIn, verdictOn } from "./iso.js";
 
 const letter = { from: z.string(), ref: z.string(), xml: z.string() };
@@ -192,7 +192,9 @@ export class Messages {
     const call = { method, path, query: {}, body, until: this.#link.deadline() };
     return this.#link.addresses.call(
       (url, unwanted) => request(url, this.#link.token, call, unwanted),
-      ({ status, text }) => status < 300 && !/<AddtlInf>(no_quorum|not_the_writer|stopped|unavailable)</.test(text),
+      // A gateway that is cut off calls everything pending.
+      ({ status, text }) =>
+        status === 200 && ![...UNSERVED, "unavailable"].some((why) => text.includes(`<AddtlInf>${why}<`)),
       ({ status }) => status < 300,
       (reply) => reply.status >= 400 && !isPassing(reply),
       SILENCE_MS,

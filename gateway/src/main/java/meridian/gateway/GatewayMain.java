@@ -29,9 +29,12 @@ public final class GatewayMain {
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
             OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
-            var process = GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT)
-                    .following(launch.settings());
-            PlannedStop.does(process::leave);
+            var process =
+                    GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT, starting -> {
+                        starting.follow(launch.settings());
+                        PlannedStop.does(starting::leave);
+                    });
+
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
             Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(process));
             return settings.http().certificate();

@@ -13,12 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -64,7 +62,6 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayProcess implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(GatewayProcess.class.getName());
     private static final HttpLimits LIMITS = new HttpLimits(8 << 20, 120 << 20, 16_384, 120_000);
-    private static final int BANKS_OPENED_AT_ONCE = 8;
 
     /// From the start of a planned stop: when it ceases to wait for the spares, when calls that are still open are
     /// answered `pending`, and when any that remain get 503.
@@ -85,7 +82,7 @@ public final class GatewayProcess implements AutoCloseable {
 
     private Budget budget = Budget.unbounded();
 
-    private Runnable leaving = () -> {};
+    private volatile Runnable leaving = () -> {};
 
     private GatewayProcess(LiveSettings live) {
         this.live = live;
@@ -93,13 +90,12 @@ public final class GatewayProcess implements AutoCloseable {
 
     public static GatewayProcess start(Path settingsFile, ClientSettings tuning) {
         GatewaySettings settings = GatewaySettings.read(settingsFile);
-        return start(settings, settings.data(), tuning).following(settingsFile);
+        return start(settings, settings.data(), tuning, process -> process.follow(settingsFile));
     }
 
     /// Has it take up changes to the tokens, TLS files and floors that this file lists.
-    GatewayProcess following(Path settingsFile) {
+    void follow(Path settingsFile) {
         live.follow(settingsFile);
-        return this;
     }
 
     /// Returns once every bank is restored, and serves each as soon as it is. Calls that come before a bank's opening
@@ -108,7 +104,14 @@ public final class GatewayProcess implements AutoCloseable {
     /// @throws StartupException if the settings, keys or port cannot be used, or no bank's data folder can, or one
     /// is of a newer release
     public static GatewayProcess start(GatewaySettings settings, Path data, ClientSettings tuning) {
+        return start(settings, data, tuning, _ -> {});
+    }
+
+    /// @param beforeServing gives it the duties that must not wait for the slowest bank
+    static GatewayProcess start(
+            GatewaySettings settings, Path data, ClientSettings tuning, Consumer<GatewayProcess> beforeServing) {
         var process = new GatewayProcess(new LiveSettings(settings));
+        beforeServing.accept(process);
         process.resources.closeIfFails(() -> process.open(settings, data, tuning));
         return process;
     }
@@ -149,8 +152,29 @@ public final class GatewayProcess implements AutoCloseable {
         leaving = () -> leave(api, http, host);
 
         class Opener {
-            Tenant open(HostedBank bank, GatewayConfig config) {
+            void openFirst(HostedBank bank, GatewayConfig config) {
+                try {
+                    open(bank, config);
+                } catch (RuntimeException cause) {
+                    LOG.log(Level.ERROR, "cannot open the gateway of " + bank.bank() + ": " + cause);
+                    api.cannotOpen(
+                            bank.bank(), cause instanceof StartupException named ? named.code() : "internal_error");
+                    revival.stopped(bank.bank(), cause, () -> open(bank, configuring.apply(bank)));
+                    throw cause;
+                }
+            }
+
+            void open(HostedBank bank, GatewayConfig config) {
                 HostedGateway hosted = host.open(config);
+                try {
+                    serve(bank, hosted);
+                } catch (RuntimeException e) {
+                    hosted.close();
+                    throw e;
+                }
+            }
+
+            void serve(HostedBank bank, HostedGateway hosted) {
                 if (tenants.containsKey(bank.bank())) {
                     metrics.forget("bank", bank.bank());
                     floors.showAll();
@@ -172,31 +196,28 @@ public final class GatewayProcess implements AutoCloseable {
                             // Its keys may have been changed since.
                             open(bank, configuring.apply(bank));
                         }));
-                return tenant;
             }
         }
-        var opening = new LinkedHashMap<HostedBank, Future<Tenant>>();
-        try (var openers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE);
-                var restorers = Executors.newFixedThreadPool(BANKS_OPENED_AT_ONCE)) {
+        var openings = new ArrayList<Runnable>();
+        for (boolean hasIndex : new boolean[] {true, false}) {
             configs.forEach((bank, config) -> {
-                var queue = RocksStore.hasIndex(config.data()) ? openers : restorers;
-                opening.put(bank, queue.submit(() -> new Opener().open(bank, config)));
+                if (RocksStore.hasIndex(config.data()) == hasIndex)
+                    openings.add(() -> new Opener().openFirst(bank, config));
             });
         }
-        var payers = new ArrayList<Caller>();
-        requireAny(opening.sequencedValues());
-        opening.forEach((bank, attempt) -> {
-            if (attempt.state() == Future.State.SUCCESS) {
-                payers.add(new Caller(attempt.resultNow(), Grant.payments(bank.tokenFile())));
-                return;
-            }
-            Throwable cause = attempt.exceptionNow();
-            LOG.log(Level.ERROR, "cannot open the gateway of " + bank.bank() + ": " + cause);
-            api.cannotOpen(bank.bank(), cause instanceof StartupException named ? named.code() : "internal_error");
-            revival.stopped(bank.bank(), cause, () -> new Opener().open(bank, configuring.apply(bank)));
-        });
+        Throwable firstFailure = Openings.runAll(openings);
+        if (firstFailure != null && tenants.isEmpty()) {
+            if (firstFailure instanceof RuntimeException refusal) throw refusal;
+            throw new IllegalStateException("no bank's gateway could be opened", firstFailure);
+        }
         names = settings.banks().stream().map(HostedBank::bank).toList();
-        rehearsal = payers.stream().findFirst().map(payer -> new Rehearsal(threads, payer));
+        rehearsal = settings.banks().stream()
+                .filter(bank -> tenants.containsKey(bank.bank()))
+                .findFirst()
+                .map(bank -> new Rehearsal(
+                        threads,
+                        new Caller(requireNonNull(tenants.get(bank.bank())), Grant.payments(bank.tokenFile()))));
+
         LOG.log(Level.INFO, "serving " + names + " on " + settings.http().listen());
     }
 
@@ -211,13 +232,6 @@ public final class GatewayProcess implements AutoCloseable {
     private @Nullable Gateway gatewayIfOpen(String bank) {
         Tenant tenant = tenants.get(bank);
         return tenant == null ? null : tenant.gateway();
-    }
-
-    private static void requireAny(SequencedCollection<? extends Future<?>> finished) {
-        if (finished.isEmpty() || finished.stream().anyMatch(each -> each.state() == Future.State.SUCCESS)) return;
-        Throwable cause = finished.getFirst().exceptionNow();
-        if (cause instanceof RuntimeException refusal) throw refusal;
-        throw new IllegalStateException("no bank's gateway could be opened", cause);
     }
 
     private static <T> T orRefuse(Supplier<T> reading) {
@@ -310,7 +324,7 @@ public final class GatewayProcess implements AutoCloseable {
         CompletableFuture<Void> drained = http.drain(LAST_ANSWERS.minusNanos(System.nanoTime() - startNanos));
         long leftNanos = LAST_CALLS.toNanos() - (System.nanoTime() - startNanos);
         drained.copy().completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS).join();
-        if (!drained.isDone()) host.close();
+        if (!drained.isDone()) host.closeGateways();
         drained.join();
     }
 

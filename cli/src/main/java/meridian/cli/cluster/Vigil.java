@@ -36,8 +36,7 @@ public record Vigil(ClusterHttp http, String healthPath) {
                     return task.get(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException _) {
                     int health = healthOf(target, others.isEmpty() ? LAST_SILENCE : SILENCE);
-                    boolean isLeft = health == NO_ANSWER
-                            || (health != WELL && others.stream().anyMatch(other -> healthOf(other, SILENCE) == WELL));
+                    boolean isLeft = health == NO_ANSWER || (health != WELL && isAnyWell(others));
                     if (isLeft && !task.isDone()) throw new Silent(target);
                 }
             }
@@ -46,6 +45,15 @@ public record Vigil(ClusterHttp http, String healthPath) {
         } finally {
             task.cancel(true);
         }
+    }
+
+    /// Whether the target is unwell while one of the others is well.
+    public boolean isWorseThanAny(Entry target, List<Entry> others) {
+        return !others.isEmpty() && healthOf(target, SILENCE) != WELL && isAnyWell(others);
+    }
+
+    private boolean isAnyWell(List<Entry> processes) {
+        return processes.stream().anyMatch(each -> healthOf(each, SILENCE) == WELL);
     }
 
     private int healthOf(Entry target, Duration timeout) {

@@ -36,9 +36,11 @@ public record OverHttp(ClusterHttp http, List<Entry> gateways) implements Messag
             Entry gateway = gateways.get(i);
             List<Entry> others = gateways.subList(i + 1, gateways.size());
             var request = request(gateway, pathAndQuery, body, LONGEST);
+            var vigil = new Vigil(http, "/health/" + gateway.bank());
+            // One that is cut off calls everything pending, and too soon for a look at its health.
+            if (vigil.isWorseThanAny(gateway, others)) continue;
             try {
-                return new Vigil(http, "/health/" + gateway.bank())
-                        .whileAlive(gateway, others, () -> http.exchange(gateway, request));
+                return vigil.whileAlive(gateway, others, () -> http.exchange(gateway, request));
             } catch (ClusterHttp.Pending pending) {
                 return pending.body();
             } catch (ClusterHttp.Unanswered

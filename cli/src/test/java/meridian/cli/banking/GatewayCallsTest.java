@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -23,6 +24,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ExportCommand;
 import meridian.cli.cluster.Startup;
+import meridian.cli.message.OverHttp;
 import meridian.cli.payment.BankGateway;
 import meridian.client.Answer;
 import meridian.client.Status;
@@ -168,6 +170,19 @@ class GatewayCallsTest {
                 "the report",
                 assertTimeoutPreemptively(
                         Duration.ofMinutes(1), () -> read.into((body, _) -> new String(body.readAllBytes(), UTF_8))));
+    }
+
+    @Test
+    void aMessageDoesNotStayPendingAtAGatewayThatIsCutOff() throws Exception {
+        var routes = new OverHttp(http, List.of(gateway("gateway-1", "B01"), gateway("gateway-3", "B01")));
+        server.createContext("/gateway-1", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(exchange.getRequestURI().getPath().contains("health") ? 503 : 202, -1);
+            }
+        });
+        answers.addAll(Collections.nCopies(100, "200 ACSC"));
+
+        assertEquals("ACSC", new String(routes.call("/v1/inbox/ticket", null), UTF_8));
     }
 
     @Test

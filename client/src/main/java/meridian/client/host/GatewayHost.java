@@ -1,5 +1,6 @@
 package meridian.client.host;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -39,13 +40,18 @@ public final class GatewayHost implements AutoCloseable {
     ///
     /// @throws meridian.transport.process.StartupException if its data folder is in use, unusable or someone else's
     public HostedGateway open(GatewayConfig config) {
+        var undoing = new ArrayDeque<Runnable>();
         opening.readLock().lock();
         try {
             if (signers.isShutdown()) throw new IllegalStateException("the host is closed");
-            var gateway = new HostedGateway(config, resources, groups, signatures, signers, evidence, queues, caches);
+            var gateway = new HostedGateway(
+                    config, resources, groups, signatures, signers, evidence, queues, caches, undoing::push);
             gateways.removeIf(HostedGateway::hasClosed);
             gateways.add(gateway);
             return gateway;
+        } catch (RuntimeException e) {
+            undoing.forEach(Runnable::run);
+            throw e;
         } finally {
             opening.readLock().unlock();
         }
@@ -56,10 +62,8 @@ public final class GatewayHost implements AutoCloseable {
         return budget;
     }
 
-    /// Closes every gateway that is still open.
-    @Override
-    public void close() {
-        opening.writeLock().lock();
+    /// Closes the gateways that are open, and does not wait for any that is being opened.
+    public void closeGateways() {
         try (var closers = Executors.newFixedThreadPool(CLOSED_AT_ONCE)) {
             for (HostedGateway gateway : gateways) {
                 var _ = gateway.handOver();
@@ -68,6 +72,15 @@ public final class GatewayHost implements AutoCloseable {
                             .map(gateway -> CompletableFuture.runAsync(gateway::close, closers))
                             .toArray(CompletableFuture[]::new))
                     .join();
+        }
+    }
+
+    /// Closes every gateway that is still open.
+    @Override
+    public void close() {
+        opening.writeLock().lock();
+        try {
+            closeGateways();
             signers.close();
             groups.close();
             evidence.close();

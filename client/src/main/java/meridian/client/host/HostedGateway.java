@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import meridian.client.GatewayState;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -79,7 +80,8 @@ public final class HostedGateway implements AutoCloseable {
             Executor signers,
             EvidenceThread evidence,
             Budget queues,
-            Budget caches) {
+            Budget caches,
+            Consumer<Runnable> ifItFails) {
         this.queues = queues;
         var heap = new Environment.Heap(queues, caches);
         closers.add(heap::close);
@@ -90,8 +92,10 @@ public final class HostedGateway implements AutoCloseable {
         var owner = BackupOwner.of(genesis.domain(scheme), bank, config.handovers());
         backups = new AutomaticBackups(config.backups(), data, owner, config.paymentKey());
         store = backups.openStore(resources);
+        ifItFails.accept(store::close);
         place = groups.join("gateway-" + bank, this::crashed);
         loop = place.loop();
+        ifItFails.accept(loop::close);
         given = config.roster();
         Roster kept = store.roster(genesis);
         // The given one is the same object for all banks of a process.

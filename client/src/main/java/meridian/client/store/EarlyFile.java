@@ -52,8 +52,12 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     /// A removal waits this long for a sync to share.
     private static final long REMOVING_MILLIS = 200;
     /// A restart ceremony may begin an epoch below what it voided.
-    private static final Comparator<Commit> AGE =
+    private static final Comparator<Commit> PLACE =
             Comparator.comparingLong(Commit::epoch).thenComparingLong(Commit::height);
+
+    /// It may also void whole epochs.
+    private static final Comparator<Commit> AGE =
+            Comparator.comparingLong(Commit::timeMillis).thenComparing(PLACE);
 
     private static final class Entry {
         final Certificate<Outcome> certificate;
@@ -242,8 +246,11 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
         }
     }
 
+    /// On one chain the two orders agree. After a restart ceremony either may be the one that shows which came later.
     static boolean isNewer(Certificate<Commit> certificate, @Nullable Certificate<Commit> than) {
-        return than == null || AGE.compare(certificate.statement(), than.statement()) > 0;
+        return than == null
+                || AGE.compare(certificate.statement(), than.statement()) > 0
+                || PLACE.compare(certificate.statement(), than.statement()) > 0;
     }
 
     /// A crash can bring back one that a restart ceremony voided, beside the next epoch's for that height.

@@ -108,6 +108,21 @@ class EarlyFileTest {
         assertEquals(commit(6), EarlyFile.read(folder).getFirst().commit());
     }
 
+    @Test
+    void aCertificateOfAVoidedEpochDoesNotStayTheNewest() throws IOException {
+        var voided = new Commit(3, 500, 1000, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
+        var later = new Commit(2, 20, 2000, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null);
+        for (Commit commit : List.of(voided, later)) {
+            try (var file = new EarlyFile(folder)) {
+                file.keepIfNewest(new Certificate<>(commit, SIGNATURES));
+            }
+        }
+
+        assertEquals(
+                List.of(later),
+                EarlyFile.read(folder).stream().map(each -> each.commit()).toList());
+    }
+
     private static void add(EarlyFile file, long height) {
         requireNonNull(file.add(early(height))).join();
     }

@@ -1,5 +1,9 @@
 package meridian.gateway.api;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -296,7 +300,7 @@ public final class Api {
     private static CompletionStage<Response> attempt(Endpoint endpoint, Call call) {
         try {
             return endpoint.serve(call).exceptionally(Api::explain);
-        } catch (Invalid | UnavailableException refusal) {
+        } catch (Invalid | UnavailableException | UncheckedIOException refusal) {
             return CompletableFuture.completedFuture(explain(refusal));
         }
     }
@@ -309,6 +313,8 @@ public final class Api {
             case RestartedException restarted -> FeedRoutes.restarted(restarted);
             case UnavailableException _ ->
                 new HttpError(503, "unavailable", String.valueOf(cause.getMessage())).toResponse();
+            case UncheckedIOException wrapped -> explain(requireNonNull(wrapped.getCause()));
+            case IOException _ -> DiskWatch.failed(cause.toString()).toResponse();
             default -> throw new CompletionException(cause);
         };
     }

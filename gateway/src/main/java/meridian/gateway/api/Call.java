@@ -3,11 +3,15 @@ package meridian.gateway.api;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Turn;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Vocabulary;
@@ -138,6 +142,13 @@ record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterChe
 
     ObjectNode toJson(BalanceProof proof) {
         return proofs.next(proof).toJson(gateway().genesis(), gateway().roster());
+    }
+
+    /// Fails it with an [UnavailableException] once the time is over.
+    static <T> CompletableFuture<T> within(Duration time, CompletableFuture<T> answer, String otherwise) {
+        return answer.orTimeout(time.toNanos(), TimeUnit.NANOSECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException ? new UnavailableException(otherwise) : failure));
     }
 
     /// Says that something is proven not to exist at a certified height.

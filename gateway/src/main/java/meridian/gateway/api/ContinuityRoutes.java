@@ -34,6 +34,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class ContinuityRoutes {
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final Duration FOR_EVER = Duration.ofDays(365);
+
     private record Keys(Signer payment, Signer gateway) {}
 
     private record Reloaded(Keys keys, GatewayStatus status) {}
@@ -49,9 +51,10 @@ final class ContinuityRoutes {
     }
 
     /// The keys may have been rotated since a spare started, and taking over with one that cannot pay would stop
-    /// the bank.
+    /// the bank. Only the caller's wait ends at its timeout.
     private static CompletionStage<Response> takeOver(Call call) {
-        return status(call, reloadKeys(call).thenCompose(_ -> call.gateway().takeOver(call.writeTimeout())));
+        var moved = reloadKeys(call, FOR_EVER).thenCompose(_ -> call.gateway().takeOver(FOR_EVER));
+        return status(call, Call.within(call.writeTimeout(), moved.copy(), "the takeover has not ended, and goes on"));
     }
 
     private static CompletionStage<Response> enact(Call call) {
@@ -75,7 +78,7 @@ final class ContinuityRoutes {
     private static CompletionStage<Response> reload(Api api, Call call) {
         var refusals = supplyAsync(
                 () -> api.reloadFor(call.tenant().name()), call.request().blockingThreads());
-        return call.answer(reloadKeys(call).thenCombine(refusals, (keys, _) -> keys), now -> {
+        return call.answer(reloadKeys(call, call.writeTimeout()).thenCombine(refusals, (keys, _) -> keys), now -> {
             ObjectNode json = OperatorRoutes.statusOf(call.tenant(), now.status);
             var refused = json.putArray("not_reloaded");
             refusals.resultNow().forEach(refusal -> refused.add(refusal.getMessage()));
@@ -85,16 +88,17 @@ final class ContinuityRoutes {
         });
     }
 
-    private static CompletableFuture<Reloaded> reloadKeys(Call call) {
-        Duration rosterTimeout =
-                Collections.min(List.of(ROSTER_TIMEOUT, call.writeTimeout().dividedBy(2)));
+    private static CompletableFuture<Reloaded> reloadKeys(Call call, Duration timeout) {
+        long startNanos = System.nanoTime();
+        Duration rosterTimeout = Collections.min(List.of(ROSTER_TIMEOUT, timeout.dividedBy(2)));
         Tenant tenant = call.tenant();
         Gateway gateway = call.gateway();
         Executor mayBlock = call.request().blockingThreads();
         return supplyAsync(() -> new Keys(read(tenant.paymentKeyFile()), read(tenant.gatewayKeyFile())), mayBlock)
                 .thenCompose(keys -> gateway.refreshRoster(roster -> admits(roster, tenant, keys), rosterTimeout)
                         .handleAsync((roster, _) -> reconnect(tenant, keys, roster), mayBlock)
-                        .thenCompose(payment -> gateway.usePaymentKey(payment, call.writeTimeout()))
+                        .thenCompose(payment ->
+                                gateway.usePaymentKey(payment, timeout.minusNanos(System.nanoTime() - startNanos)))
                         .thenApply(status -> new Reloaded(keys, status)))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure.getCause() instanceof IllegalArgumentException ? notInForce("payment") : failure));
@@ -131,7 +135,7 @@ final class ContinuityRoutes {
 
     private static CompletionStage<Response> snapshot(Call call) {
         return call.answer(
-                call.tenant().hosted().snapshot(),
+                call.tenant().disk().whileItWorks(call.tenant().hosted()::snapshot, _ -> {}),
                 folder -> Response.json(
                         200, Json.object().put("folder", folder.toAbsolutePath().toString())));
     }

@@ -1,6 +1,7 @@
 package meridian.gateway.api;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -130,13 +131,16 @@ final class DayRoutes {
             throws IOException {
         Day day = statement.day();
         try {
+            Response response;
             if (kind != null && only == null && !statement.hasEntries()) {
                 String message = "no account moved in that time, and a " + kind.type()
                         + " must have one; name an account, or ask for CSV";
-                throw new AbsentException("no_entries", message, day.asOf());
+                statement.close();
+                response = Call.notFound("no_entries", message, day.asOf());
+            } else {
+                response = kind == null ? csv(call, statement) : camt(call, kind, statement, date.get());
             }
-            return (kind == null ? csv(call, statement) : camt(call, kind, statement, date.get()))
-                    .withHeader("meridian-first-height", Long.toString(day.firstHeight()))
+            return response.withHeader("meridian-first-height", Long.toString(day.firstHeight()))
                     .withHeader("meridian-last-height", Long.toString(day.lastHeight()))
                     .withHeader("meridian-restarts", Integer.toString(statement.restarts()))
                     .withHeader("meridian-as-of", Long.toString(day.asOf()));
@@ -200,8 +204,21 @@ final class DayRoutes {
         return new BigDecimal(minorUnits, spelling.decimals()).toPlainString();
     }
 
-    /// Makes a report on a thread of its own, which counts against the bank's share until the answer is written.
     private static CompletionStage<Response> run(Call call, Report report) {
+        return call.tenant().disk().whileItWorks(() -> start(call, report), DayRoutes::discard);
+    }
+
+    /// Writing a statement is what closes it.
+    private static void discard(Response late) {
+        try {
+            if (late.body() instanceof Response.Stream body) body.writeTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // Nobody waits for it.
+        }
+    }
+
+    /// Makes a report on a thread of its own, which counts against the bank's share until the answer is written.
+    private static CompletableFuture<Response> start(Call call, Report report) {
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
         BusinessDays days =
                 call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());

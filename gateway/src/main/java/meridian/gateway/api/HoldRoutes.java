@@ -28,7 +28,7 @@ final class HoldRoutes {
                 "GET",
                 "/v1/holds/{id}",
                 Set.of("payer_bank", "min_height", "own_floor", "timeout_ms"),
-                HoldRoutes::lookUp);
+                call -> call.tenant().disk().whileItWorks(() -> lookUp(call).toCompletableFuture(), _ -> {}));
     }
 
     private static CompletionStage<Response> lookUp(Call call) {

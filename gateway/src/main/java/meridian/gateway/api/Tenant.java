@@ -37,6 +37,7 @@ public final class Tenant {
 
     private final String name;
     private final HostedGateway hosted;
+    private final DiskWatch disk;
     private final Path paymentKeyFile;
     private final Path gatewayKeyFile;
     private final AtomicLongArray outcomes = new AtomicLongArray(Status.values().length);
@@ -64,6 +65,7 @@ public final class Tenant {
         this.saltKeys = saltKeys;
         this.name = name;
         this.hosted = hosted;
+        disk = new DiskWatch(hosted.dataFolder());
         this.paymentKeyFile = paymentKeyFile;
         this.gatewayKeyFile = gatewayKeyFile;
         Tags bank = Tags.of("bank", name);
@@ -134,6 +136,10 @@ public final class Tenant {
 
     HostedGateway hosted() {
         return hosted;
+    }
+
+    DiskWatch disk() {
+        return disk;
     }
 
     DirectoryFile directory() {

@@ -2,6 +2,7 @@ package meridian.gateway.json;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -11,7 +12,8 @@ import tools.jackson.core.JsonToken;
 public final class Fields {
     private static final int MAX_TEXT_LENGTH = 256;
     private static final int MAX_DIGITS = 18;
-    private static final List<String> FLAGS = List.of("linked", "listed");
+    private static final String LINKED = "linked";
+    private static final List<String> FLAGS = List.of(LINKED, "listed");
 
     private final List<String> names;
     private final @Nullable JsonToken[] kinds;
@@ -45,6 +47,7 @@ public final class Fields {
             parser.skipChildren();
             return;
         }
+        boolean mayBeLinked = false;
         for (String name; (name = parser.nextName()) != null; parser.skipChildren()) {
             JsonToken kind = parser.nextToken();
             int slot = names.indexOf(name);
@@ -52,7 +55,17 @@ public final class Fields {
             if (slot < 0) fail("unknown_field", "the only fields are " + names);
             else if (kinds[slot] != null) fail("repeated_field", "'" + name + "' is given twice");
             else keep(slot, kind, parser);
+            if (fault != null) mayBeLinked |= (slot < 0 || name.equals(LINKED)) && readsAsALink(name, kind);
         }
+        if (mayBeLinked && names.contains(LINKED)) kinds[names.indexOf(LINKED)] = JsonToken.VALUE_TRUE;
+    }
+
+    /// A link that is misspelt or repeated must still stop the rest of its group.
+    private static boolean readsAsALink(String name, JsonToken kind) {
+        return kind == JsonToken.VALUE_TRUE
+                || (name.toLowerCase(Locale.ROOT).contains("link")
+                        && kind != JsonToken.VALUE_FALSE
+                        && kind != JsonToken.VALUE_NULL);
     }
 
     private void keep(int slot, JsonToken kind, JsonParser parser) {

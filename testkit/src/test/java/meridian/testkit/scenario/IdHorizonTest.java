@@ -18,6 +18,7 @@ import meridian.client.StampedIds;
 import meridian.client.Status;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
 import meridian.protocol.operation.AccountId;
@@ -153,6 +154,35 @@ class IdHorizonTest {
         earlier.await("an answer", answer::isDone);
 
         assertEquals(Status.APPLIED, answer.join().status());
+    }
+
+    @Test
+    void anExpiredIdStaysSoAtAGatewayThatHasYetToHearOfTheSwitch() {
+        Consortium upgraded = simulation().rules(2).start();
+        var change = new Change.SwitchRules(3, upgraded.height() + 20);
+        Plots.enact(upgraded, upgraded.node("core-1"), change, upgraded.roster().banks());
+        upgraded.await("the switch", () -> upgraded.bank(0).gateway().core().hasNewForms());
+        SimGateway gateway = upgraded.bank(0).gateway();
+        Operation old = transfer(idAged(Duration.ofDays(1)));
+        var _ = upgraded.network().delay(IdHorizonTest::provesTheRoster, ofSeconds(1));
+        gateway.wipe();
+        gateway.start();
+
+        var answer = gateway.submit(old, null, ofSeconds(20));
+        upgraded.await("an answer", answer::isDone);
+        assertEquals(Status.EXPIRED, answer.join().status());
+    }
+
+    @Test
+    void andAtOneWhoseClockIsBehind() {
+        consortium.runFor(BEYOND);
+        Operation old = transfer(idAged(BEYOND));
+        assertEquals(Status.EXPIRED, send(writer, old).status());
+        writer.wipe();
+        writer.setClockError(Duration.ofMinutes(-1));
+        writer.start();
+
+        assertEquals(Status.EXPIRED, send(writer, old).status());
     }
 
     @Test

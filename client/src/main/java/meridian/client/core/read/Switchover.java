@@ -71,6 +71,8 @@ public final class Switchover {
 
     private void reviewHorizon() {
         if (agents.hasNewForms()) tenure.horizon().review();
+        else if (rosters.isProven() && writerForms() == WriterForms.EARLIER)
+            tenure.horizon().notInForce();
     }
 
     private void reopenIfClosedAt(long height) {

@@ -16,15 +16,31 @@ public final class Horizon {
     /// Zero until it is in force.
     private long horizonMs;
 
+    private boolean isKnown;
+
     Horizon(Environment environment, Certificates certificates) {
         this.environment = environment;
         this.certificates = certificates;
+        isKnown = environment.settings().idHorizon().isZero();
+    }
+
+    /// Whether it is known to be in force or not. A gateway that wrote before that could pay an id that has expired.
+    boolean isKnown() {
+        return isKnown;
+    }
+
+    /// The ledger is proven not to have switched yet.
+    public void notInForce() {
+        isKnown = true;
     }
 
     /// Call it only once the ledger has switched, since an earlier release knows no floor.
     public void review() {
         horizonMs = environment.settings().idHorizon().toMillis();
-        long floorMs = refusedBeforeMs();
+        isKnown = true;
+        if (horizonMs == 0) return;
+        // Forgetting cannot be undone, so it takes both clocks.
+        long floorMs = Math.min(environment.loop().wallMillis(), certificates.timeMillis()) - horizonMs;
         if (floorMs - environment.store().floorMs() > horizonMs / RISES_PER_HORIZON)
             environment.store().raiseFloor(floorMs, environment.settings().idHorizon());
     }
@@ -36,8 +52,8 @@ public final class Horizon {
                 && stampMs < Math.max(refusedBeforeMs(), environment.store().floorMs());
     }
 
-    /// Keeps the answer the same at a gateway that has forgotten nothing yet.
+    /// By the ledger's time, which never goes back and is the same at every gateway. So what has expired stays so.
     private long refusedBeforeMs() {
-        return horizonMs == 0 ? 0 : Math.min(environment.loop().wallMillis(), certificates.timeMillis()) - horizonMs;
+        return horizonMs == 0 ? 0 : certificates.timeMillis() - horizonMs;
     }
 }

@@ -196,7 +196,7 @@ public final class Tenure implements BankChain.Listener {
 
     /// Whether it has all that it needs to follow the chain's last writer.
     public boolean canTakeOver() {
-        return chain.isNearlyCurrent() && !chain.isIndexStalled();
+        return chain.isNearlyCurrent() && !chain.isIndexStalled() && horizon.isKnown();
     }
 
     public boolean knows(UUID id) {
@@ -428,7 +428,11 @@ public final class Tenure implements BankChain.Listener {
 
     /// Members take a bank whose batches reach only some of them for a cheat, so it waits for those still connecting.
     private void openIfReady() {
-        if (phase instanceof Preparing && insists() && chain.isCurrent() && !nodes.areMembersConnecting()) open();
+        if (phase instanceof Preparing
+                && insists()
+                && chain.isCurrent()
+                && horizon.isKnown()
+                && !nodes.areMembersConnecting()) open();
     }
 
     private void open() {
