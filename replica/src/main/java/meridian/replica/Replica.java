@@ -36,6 +36,7 @@ import meridian.replica.follower.Restored;
 import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.liveness.Waste;
 import meridian.replica.membership.Membership;
+import meridian.replica.membership.MembershipState;
 import meridian.replica.membership.OwnActDesk;
 import meridian.replica.membership.VotingKeys;
 import meridian.replica.port.Part;
@@ -81,16 +82,25 @@ public final class Replica implements Part {
             follower.listen(new ToOrdering());
         }
         parts.addAll(List.of(
-                accountability, follower, catchup, membership, new Reads(platform, follower, catchup::isCurrent)));
+                accountability,
+                follower,
+                catchup,
+                membership,
+                new Reads(platform, follower, catchup::isCurrent, this::membershipState)));
         parts.add(new OwnActDesk(platform.loop("acts"), platform.network(), membership));
         parts.add(new PostOffice(
                 platform.loop("execution")::nanoTime, platform.network(), () -> postDutyOf(name), this::hasNewForms));
         follower.listen(new ToMembershipAndAudit());
     }
 
-    private boolean hasNewForms() {
+    private @Nullable MembershipState membershipState() {
         Membership.Current now = membership.current();
-        return now != null && now.state().hasNewForms();
+        return now == null ? null : now.state();
+    }
+
+    private boolean hasNewForms() {
+        MembershipState state = membershipState();
+        return state != null && state.hasNewForms();
     }
 
     /// Letters between banks are the first thing that a node gives up.

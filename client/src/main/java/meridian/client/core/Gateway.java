@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,7 @@ import meridian.protocol.agent.AgentView;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Direction;
@@ -48,6 +50,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.RosterProof;
 import meridian.protocol.roster.DayCalendar;
@@ -326,6 +329,16 @@ public final class Gateway implements Receiver {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.blockVersion(height, deadline)));
     }
 
+    /// The heap that it shares with the other gateways of its process, for work that no caller is charged for.
+    public Budget budget() {
+        return environment.heap().queues();
+    }
+
+    /// The proven ledger time of a certified block.
+    public CompletableFuture<Instant> timeAt(long height, Duration timeout) {
+        return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.timeAt(height, deadline)));
+    }
+
     /// Looks an id up, and proves its outcome if it has one.
     public CompletableFuture<ReceiptLookup> receipt(UUID id, long minHeight, Duration timeout) {
         return read(
@@ -342,14 +355,19 @@ public final class Gateway implements Receiver {
                 }));
     }
 
-    /// The receipt of the operation that an [Answer] or a feed entry names. It may be another bank's, so whoever
-    /// passes it on checks that the asker is a party to it.
+    /// The receipt of the operation that an [Answer] or a feed entry names. Nodes give no other.
     public CompletableFuture<Receipt> receiptAt(long height, int index, Duration timeout) {
+        return receiptAt(height, index, OperationProof.NO_PASS, timeout);
+    }
+
+    /// The same for any operation whose [pass][OperationProof#pass] another bank has given.
+    public CompletableFuture<Receipt> receiptAt(long height, int index, long pass, Duration timeout) {
+        long shown = agents().fourth() == null ? OperationProof.NO_PASS : pass;
         if (height < 1 || index < 0) throw new IllegalArgumentException("heights count from 1, and indexes from 0");
         return call(
                 timeout,
                 deadline -> engine.reads
-                        .whileLive(() -> engine.receipts.at(height, index, deadline))
+                        .whileLive(() -> engine.receipts.at(height, index, shown, deadline))
                         .thenCompose(receipt -> {
                             if (hasCaller) engine.floor.give(height);
                             return engine.rosters.named(receipt, deadline);

@@ -109,11 +109,9 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
                 end == null ? stretch : new Day(end.amount(), stretch.firstHeight(), end.height(), stretch.asOf()));
     }
 
-    /// Ledger time in the day's last block. It is proven through the vote that closed the day, so it is
-    /// unavailable for a day that a change of the roster closed in a block with no operation.
+    /// Ledger time in the day's last block.
     public Instant timeOfClose(Day day) {
-        var receipt = await(gateway.receiptAt(day.lastHeight(), 0, patience));
-        return Instant.ofEpochMilli(receipt.anchor().commit().timeMillis());
+        return await(gateway.timeAt(day.lastHeight(), patience));
     }
 
     private Closed requireClosed(long day) {

@@ -70,7 +70,7 @@ final class FeedRoutes {
         return gateway.receiptAt(height, index, first)
                 .handle((receipt, _) -> receipt)
                 .thenCompose(receipt -> {
-                    if (receipt != null && isParty(gateway.bank(), receipt)) return found.apply(receipt);
+                    if (receipt != null && receipt.proof().concerns(gateway.bank())) return found.apply(receipt);
                     return floor.thenCompose(
                                     least -> gateway.feed(height, index, Feed.PRESENT, least, call.readTimeout()))
                             .thenComposeAsync(
@@ -101,19 +101,6 @@ final class FeedRoutes {
                 .filter(entry -> entry.height() == height && entry.index() == index)
                 .anyMatch(entry ->
                         entry.event() != FeedEntry.Event.HOLD_EXPIRED && entry.event() != FeedEntry.Event.DAY_CLOSED);
-    }
-
-    /// The other bank learns of an operation only if it applied, as in its feed.
-    private static boolean isParty(int bank, Receipt receipt) {
-        if (receipt.proof().bank() == bank) return true;
-        return !receipt.outcome().isDecline()
-                && switch (receipt.operation()) {
-                    case Operation.Transfer transfer -> transfer.to().bank() == bank;
-                    case Operation.Hold hold -> hold.to().bank() == bank;
-                    case Operation.HoldDecision decision -> decision.from().bank() == bank;
-                    case Operation.Cancel _, Operation.AccountChange _, Operation.Funding _, Operation.CloseDay _ ->
-                        false;
-                };
     }
 
     private static List<Consumer<JsonGenerator>> stepsOf(Feed feed, Spelling spelling) {

@@ -213,7 +213,11 @@ final class MessageRoutes {
                 call,
                 ended -> call.answer(
                         call.gateway()
-                                .receiptAt(ended.fate().height(), ended.fate().index(), call.readTimeout()),
+                                .receiptAt(
+                                        ended.fate().height(),
+                                        ended.fate().index(),
+                                        ended.fate().pass(),
+                                        call.readTimeout()),
                         receipt -> Response.json(200, call.toJson(receipt))));
     }
 

@@ -2,25 +2,17 @@ package meridian.gateway.exchange;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import meridian.protocol.flow.Budget;
 
 /// The memory of a bank's requests that go on after their calls, when the server no longer counts them.
-@FunctionalInterface
-public interface Allowance {
-    /// Gives what frees these bytes again, or nothing if there is no room for them. Any thread may call both.
-    Optional<Runnable> tryHold(long bytes);
-
-    static Allowance of(int bytes) {
-        var room = new Semaphore(bytes);
-        return wanted -> wanted <= bytes && room.tryAcquire((int) wanted)
-                ? Optional.of(() -> room.release((int) wanted))
-                : Optional.empty();
-    }
-
-    /// The same for a request with these transactions. Each is kept as text, in a letter and as objects.
-    default Optional<Runnable> tryHold(List<byte[]> cuttings) {
-        return tryHold(cuttings.stream()
-                .mapToLong(each -> 2L * each.length + Room.OVERHEAD_BYTES)
-                .sum());
+record Allowance(Budget.Share share) {
+    /// Gives what frees the room for a request with these transactions again, or nothing if there is none. Each is kept
+    /// as text, in a letter and as objects. Any thread may call both.
+    Optional<Runnable> tryHold(List<byte[]> cuttings) {
+        long bytes = cuttings.stream()
+                .mapToLong(each -> 3L * each.length + 2 * Room.OVERHEAD_BYTES)
+                .sum();
+        Budget.Claim claim = share.newClaim();
+        return claim.tryGrow(bytes) ? Optional.of(claim::release) : Optional.empty();
     }
 }

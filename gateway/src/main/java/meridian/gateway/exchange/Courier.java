@@ -25,6 +25,7 @@ import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -144,14 +145,14 @@ public final class Courier {
     private final Room forRecalls;
     private final Room forPaid;
 
-    Courier(Gateway gateway, Loop loop, Post post, SaltKeys keys, Spool spool) {
+    Courier(Gateway gateway, Loop loop, Post post, SaltKeys keys, Spool spool, Budget.Share heap) {
         this.spool = spool;
         this.gateway = gateway;
         this.loop = loop;
         this.post = post;
         this.keys = keys;
         custody = new Custody(gateway, loop, spool);
-        inMemory = new Room(gateway, MAX_BYTES);
+        inMemory = new Room(gateway, MAX_BYTES, heap);
         forRecalls = new Room(gateway, MAX_BYTES);
         forPaid = new Room(gateway, MAX_PAID_BYTES);
     }

@@ -25,6 +25,7 @@ import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.json.Invalid;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.port.Loop;
@@ -98,7 +99,8 @@ final class Desk implements Credits.Listener {
             Supplier<Translator> translator,
             Tray tray,
             Post post,
-            Unreadable unreadable) {
+            Unreadable unreadable,
+            Budget.Share heap) {
         this.gateway = gateway;
         this.loop = loop;
         this.translator = translator;
@@ -108,7 +110,7 @@ final class Desk implements Credits.Listener {
         readers = new OfferReaders(gateway.genesis(), loop, helpers, unreadable, this::take);
         this.post = post;
         this.unreadable = unreadable;
-        room = new Room(gateway, MAX_BYTES);
+        room = new Room(gateway, MAX_BYTES, heap);
         outcomes = new Outcomes(gateway, loop, tray, spool, this::isRetold);
         reviewedNanos = loop.nanoTime() - REVIEW_NANOS;
     }
@@ -369,7 +371,7 @@ final class Desk implements Credits.Listener {
         if (offer != null && !(offer.ticket.id().equals(ticket.id()) && offer.ticket.payer() == ticket.payer())) return;
         Verdict verdict =
                 receipt.outcome() == Outcome.APPLIED ? Credits.ID_REUSED : Verdict.ofUnpaid(receipt, ticket.unsalted());
-        Fate fate = Fate.unpaid(ticket, offer == null ? 0 : offer.amount, verdict, receipt.height(), receipt.index());
+        Fate fate = Fate.unpaid(ticket, offer == null ? 0 : offer.amount, verdict, receipt.proof());
         if (offer == null) credits.remember(fate);
         else end(offer, fate);
     }

@@ -26,6 +26,7 @@ import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Reader;
 
@@ -47,7 +48,8 @@ public final class Exchange {
     private final Notices notices;
     private final Offering offering;
     private final Statuses statuses;
-    private final Allowance allowance = Allowance.of(128 << 20);
+    private final Allowance allowance;
+    private final Budget.Share letters;
     private final Originals originals;
     private final Returns returns;
     private final Unreadable unreadable;
@@ -68,16 +70,18 @@ public final class Exchange {
             SaltKeys keys,
             Supplier<Translator> translator) {
         this.loop = loop;
+        allowance = new Allowance(gateway.budget().newShare());
+        letters = gateway.budget().newShare();
         unreadable = new Unreadable(gateway, loop);
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);
         patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        desk = new Desk(gateway, loop, helpers, store, spool, translator, tray, post, unreadable);
+        desk = new Desk(gateway, loop, helpers, store, spool, translator, tray, post, unreadable, letters);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         verdicts = new Verdicts(gateway, loop, desk, translator);
-        courier = new Courier(gateway, loop, post, keys, spool);
-        notices = new Notices(gateway, loop, post, desk.credits(), tray, spool, unreadable);
+        courier = new Courier(gateway, loop, post, keys, spool, letters);
+        notices = new Notices(gateway, loop, post, desk.credits(), tray, spool, unreadable, letters);
         offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
         originals = new Originals(gateway, loop, desk.credits());
         statuses = new Statuses(gateway, loop, originals, offers, desk, verdicts);
@@ -99,6 +103,8 @@ public final class Exchange {
     /// The last call on its loop. It completes once all is on disk.
     CompletableFuture<?> end() {
         calls.end();
+        allowance.share().close();
+        letters.close();
         return desk.outcomes().saveMark();
     }
 

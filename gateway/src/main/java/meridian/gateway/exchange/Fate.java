@@ -9,6 +9,7 @@ import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /// What is proven to have become of one bank's id, as far as its payee is concerned.
 ///
 /// @param account that was credited, or null
-/// @param debited the number of the payer's account, or 0 if none was
+/// @param debited the number of the payer's account. If none was debited, it holds the [#pass]
 /// @param isSealed whether it comes from a message, and not from a bare transfer
 /// @param height of the operation that used the id
 public record Fate(
@@ -53,6 +54,25 @@ public record Fate(
 
     static Fate unpaid(Ticket ticket, long amount, Verdict verdict, long height, int index) {
         return new Fate(ticket.payer(), ticket.id(), ticket.ref(), amount, verdict, null, 0, true, height, index);
+    }
+
+    static Fate unpaid(Ticket ticket, long amount, Verdict verdict, OperationProof used) {
+        return new Fate(
+                ticket.payer(),
+                ticket.id(),
+                ticket.ref(),
+                amount,
+                verdict,
+                null,
+                used.pass(),
+                true,
+                used.height(),
+                used.index());
+    }
+
+    /// For the receipt of the operation that used the id. A credit needs none.
+    public long pass() {
+        return isCredit() ? OperationProof.NO_PASS : debited;
     }
 
     public boolean isCredit() {

@@ -27,7 +27,7 @@ final class Inquiries {
     private static final int RECEIPTS_AT_ONCE = 8;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    private record Hint(Ticket ticket, long height, int index) {}
+    private record Hint(Ticket ticket, long height, int index, long pass) {}
 
     private record Awaited(Ticket ticket, long dueNanos) {}
 
@@ -96,7 +96,7 @@ final class Inquiries {
     void hinted(Note.Unpaid hint, @Nullable Ticket open) {
         Ticket ticket = open != null ? open : asked.get(hint.ref());
         if (ticket == null || hint.height() < 1 || hints.size() >= MAX_HINTS || !hinted.add(hint.ref())) return;
-        hints.add(new Hint(ticket, hint.height(), hint.index()));
+        hints.add(new Hint(ticket, hint.height(), hint.index(), hint.pass()));
         followHints();
     }
 
@@ -104,7 +104,7 @@ final class Inquiries {
         while (fetching < RECEIPTS_AT_ONCE && !hints.isEmpty()) {
             Hint hint = hints.remove();
             fetching++;
-            var _ = gateway.receiptAt(hint.height, hint.index, PATIENCE)
+            var _ = gateway.receiptAt(hint.height, hint.index, hint.pass, PATIENCE)
                     .whenComplete((receipt, _) -> loop.post(() -> {
                         fetching--;
                         hinted.remove(hint.ticket.ref());

@@ -4,7 +4,9 @@ import java.util.UUID;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
@@ -16,7 +18,7 @@ sealed interface Note extends Writable {
     Variants<Note> VARIANTS = new Variants<Note>("note")
             .with(1, Offer.class, Offer::read)
             .with(2, Answer.class, in -> new Answer(SignedVerdict.read(in)))
-            .with(3, Unpaid.class, in -> new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32()))
+            .with(3, Unpaid.class, Unpaid::read)
             .with(4, Inquiry.class, in -> new Inquiry(Ticket.read(in)))
             .with(5, Notice.class, Notice::read)
             .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values())))
@@ -53,10 +55,25 @@ sealed interface Note extends Writable {
     }
 
     /// From the payer: where the ledger has used an offer's id. It is only a hint, and the payee fetches the receipt.
-    record Unpaid(Ticket.Ref ref, long height, int index) implements Note {
+    ///
+    /// @param pass for that receipt. It is given, and written, only under version 4 of the rules
+    record Unpaid(Ticket.Ref ref, long height, int index, long pass) implements Note {
+        static Unpaid read(Reader in) {
+            var hint = new Unpaid(Ticket.Ref.read(in), in.u64(), in.u32(), OperationProof.NO_PASS);
+            if (in.remaining() == 0) return hint;
+            long pass = in.u64();
+            MalformedException.require(pass != OperationProof.NO_PASS, "a pass is never zero");
+            return hint.with(pass);
+        }
+
+        Unpaid with(long given) {
+            return new Unpaid(ref, height, index, given);
+        }
+
         @Override
         public void write(Writer out) {
             out.put(ref).u64(height).u32(index);
+            if (pass != OperationProof.NO_PASS) out.u64(pass);
         }
     }
 
@@ -131,10 +148,6 @@ sealed interface Note extends Writable {
         public void write(Writer out) {
             out.u16(receiver).put(ref);
         }
-    }
-
-    static byte[] unpaid(Ticket.Ref ref, long height, int index) {
-        return encode(new Unpaid(ref, height, index));
     }
 
     static byte[] encode(Note note) {

@@ -19,6 +19,7 @@ import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,15 @@ final class Notices {
     /// By what the inbox called them.
     private final SequencedSet<Ticket.Ref> taken = new LinkedHashSet<>();
 
-    Notices(Gateway gateway, Loop loop, Post post, Credits credits, Tray tray, Spool spool, Unreadable unreadable) {
+    Notices(
+            Gateway gateway,
+            Loop loop,
+            Post post,
+            Credits credits,
+            Tray tray,
+            Spool spool,
+            Unreadable unreadable,
+            Budget.Share heap) {
         this.loop = loop;
         this.spool = spool;
         this.gateway = gateway;
@@ -72,7 +81,7 @@ final class Notices {
         this.tray = tray;
         this.unreadable = unreadable;
         custody = new Custody(gateway, loop, spool);
-        room = new Room(gateway, MAX_BYTES);
+        room = new Room(gateway, MAX_BYTES, heap);
         originals = new ReturnedPayments(gateway, loop);
     }
 

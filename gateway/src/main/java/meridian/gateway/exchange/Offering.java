@@ -163,7 +163,7 @@ record Offering(
             int asked = payments.get(position).payeeBank();
             boolean isCredited = answer.isApplied() && payeeOf(position, settlement) == asked;
             if (ref == null || !answer.status().isCertified() || isCredited) return;
-            loop.post(() -> post.tell(asked, Note.unpaid(ref, answer.height(), answer.index())));
+            vouchers.show(ref, answer, letter -> post.tell(asked, letter));
         }
 
         @Override

@@ -3,6 +3,7 @@ package meridian.gateway.exchange;
 import java.util.HashMap;
 import java.util.Map;
 import meridian.client.core.Gateway;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.flow.SharedRoom;
 
 /// What each other bank's messages take of a [SharedRoom]. Half of it is assured to the banks in equal parts, and no
@@ -15,16 +16,25 @@ final class Room {
     private static final int LEAST_ASSURED_BYTES = 16 << 10;
 
     private final Gateway gateway;
-    private final long half;
+    private final long inAll;
+    private final Budget.Claim heap;
     private final Map<Integer, Long> bytesByBank = new HashMap<>();
     private long bytes;
 
+    /// On disk.
     Room(Gateway gateway, long inAll) {
+        this(gateway, inAll, Budget.unbounded().newShare());
+    }
+
+    /// On the heap, where all rooms of a process leave half of its budget to the banks' own payments.
+    Room(Gateway gateway, long inAll, Budget.Share heap) {
         this.gateway = gateway;
-        half = inAll / 2;
+        this.inAll = inAll;
+        this.heap = heap.newClaim();
     }
 
     boolean admits(int bank, int weight) {
+        long half = Math.clamp(bytes + heap.share().freeBeyondHalf(), 4L * LEAST_ASSURED_BYTES, inAll) / 2;
         long assured = Math.clamp(half / gateway.roster().banks().size(), LEAST_ASSURED_BYTES, half / 2);
         return new SharedRoom(half, assured).admits(weight, bytesByBank.getOrDefault(bank, 0L), bytes);
     }
@@ -32,6 +42,7 @@ final class Room {
     /// A negative weight gives room back.
     void charge(int bank, int weight) {
         bytes += weight;
+        heap.resize(bytes);
         bytesByBank.merge(bank, (long) weight, Long::sum);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
@@ -25,6 +26,7 @@ import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
@@ -72,8 +74,18 @@ final class Vouchers {
                         ? cancel(ticket).thenApply(Optional::of)
                         : completedFuture(known))
                 .thenAccept(known -> known.filter(answer -> answer.status().isCertified())
-                        .ifPresent(answer -> loop.post(
-                                () -> line.reply(Note.unpaid(ticket.ref(), answer.height(), answer.index())))));
+                        .ifPresent(answer -> show(ticket.ref(), answer, line::reply)));
+    }
+
+    /// Gives `send`, on the loop, the letter by which an offer's payee finds what became of its id. Any thread may call
+    /// it. If that fails, the payee asks.
+    void show(Ticket.Ref ref, Answer used, Consumer<byte[]> send) {
+        var hint = new Note.Unpaid(ref, used.height(), used.index(), OperationProof.NO_PASS);
+        CompletableFuture<Note> letter = gateway.agents().fourth() == null
+                ? completedFuture(hint)
+                : gateway.receiptAt(used.height(), used.index(), PATIENCE)
+                        .thenApply(receipt -> hint.with(receipt.proof().pass()));
+        var _ = letter.thenAccept(note -> loop.post(() -> send.accept(Note.encode(note))));
     }
 
     /// A conflict does not say where the id was used, and a bare cancel does.

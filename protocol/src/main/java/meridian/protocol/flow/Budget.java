@@ -60,6 +60,11 @@ public final class Budget {
             return new Claim(this);
         }
 
+        /// How much all holders may yet take before half of the budget is held. It may be negative.
+        public long freeBeyondHalf() {
+            return totalBytes() / 2 - heldBytes();
+        }
+
         public boolean hasRoomFor(long bytes) {
             synchronized (Budget.this) {
                 return fits(0, bytes);

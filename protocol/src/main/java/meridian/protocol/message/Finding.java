@@ -13,6 +13,7 @@ import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.FeedPage;
+import meridian.protocol.proof.OperationProof;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.ResultProof;
 import meridian.protocol.proof.RosterPages;
@@ -33,6 +34,7 @@ public sealed interface Finding extends Writable {
             .with(2, Balance.class, in -> new Balance(in.list(Question.Balance.MAX_ACCOUNTS, AccountProof::read)))
             .with(3, Chain.class, Chain::read)
             .with(4, BatchAt.class, in -> new BatchAt(Batch.read(in), BatchProof.read(in)))
+            .with(21, OperationAt.class, in -> new OperationAt(OperationProof.read(in)))
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
             .with(6, Members.class, Members::read)
             .with(20, RosterChanges.class, RosterChanges::read)
@@ -99,6 +101,14 @@ public sealed interface Finding extends Writable {
         @Override
         public void write(Writer out) {
             out.put(batch).put(proof);
+        }
+    }
+
+    /// One operation of another bank's batch.
+    record OperationAt(OperationProof proof) implements Finding {
+        @Override
+        public void write(Writer out) {
+            out.put(proof);
         }
     }
 

@@ -18,6 +18,7 @@ public sealed interface Question extends Writable {
             .with(2, Balance.class, Balance::read)
             .with(3, Chain.class, in -> new Chain(in.u64(), in.u64()))
             .with(4, BatchAt.class, in -> new BatchAt(in.u64(), in.u32()))
+            .with(21, OperationAt.class, in -> new OperationAt(new BatchAt(in.u64(), in.u32()), in.u64()))
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
             .with(6, Members.class, in -> new Members(in.u64()))
             .with(20, RosterChanges.class, in -> new RosterChanges(in.u64(), RosterPages.Digest.read(in)))
@@ -74,11 +75,22 @@ public sealed interface Question extends Writable {
         }
     }
 
-    /// The batch that holds one operation, to make receipts from. It may be another bank's, for a payee's receipt.
+    /// The batch that holds one operation, to make receipts from. If it is another bank's, the answer is a
+    /// [Finding.OperationAt].
     record BatchAt(long height, int index) implements Question {
         @Override
         public void write(Writer out) {
             out.u64(height).u32(index);
+        }
+    }
+
+    /// The same for an operation that need not concern the asker. It is asked only under version 4 of the rules.
+    ///
+    /// @param pass see [meridian.protocol.proof.OperationProof#pass]
+    record OperationAt(BatchAt place, long pass) implements Question {
+        @Override
+        public void write(Writer out) {
+            out.put(place).u64(pass);
         }
     }
 

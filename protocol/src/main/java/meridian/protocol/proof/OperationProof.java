@@ -5,6 +5,7 @@ import java.util.function.IntFunction;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.crypto.Merkle;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationCursor;
@@ -30,6 +31,8 @@ public record OperationProof(
         TreePath outcomesPath,
         ResultProof batch)
         implements Writable {
+    /// No operation's [#pass].
+    public static final long NO_PASS = 0;
 
     /// Gives the proof of the operation at each position of an applied batch. The batch is hashed once, here.
     public static IntFunction<OperationProof> allOf(Batch batch, BatchProof proof) {
@@ -74,6 +77,29 @@ public record OperationProof(
         var cursor = new OperationCursor(bank(), packed.array());
         MalformedException.require(cursor.next(), "the operation is empty");
         return cursor.operation();
+    }
+
+    /// Whether this bank signed it, or has it in its feed.
+    public boolean concerns(int other) {
+        return bank() == other || (!outcome().isDecline() && names(other));
+    }
+
+    /// Whether it would move money to or from this bank, beside the one that signed it.
+    public boolean names(int other) {
+        return switch (operation()) {
+            case Operation.Transfer transfer -> transfer.to().bank() == other;
+            case Operation.Hold hold -> hold.to().bank() == other;
+            case Operation.HoldDecision decision -> decision.from().bank() == other;
+            case Operation.Cancel _, Operation.AccountChange _, Operation.Funding _, Operation.CloseDay _ -> false;
+        };
+    }
+
+    /// Nodes show this operation to any bank that gives this number. Only one that has the proof can work it out.
+    public long pass() {
+        return Sha256.of("operation-pass/1", out -> out.put(packed).put(signature))
+                                .a()
+                        >>> 1
+                | 1;
     }
 
     public Outcome outcome() {

@@ -104,6 +104,20 @@ public final class RosterPages {
         return digest;
     }
 
+    /// About how many of a roster's banks and nodes an asker lacks, if these pages are of that roster or of one like
+    /// it.
+    public int entriesBeyond(Digest known, Roster roster) {
+        return beyond(roster.banks().size(), digest.banks, known.banks)
+                + beyond(roster.nodes().size(), digest.nodes, known.nodes);
+    }
+
+    private static int beyond(int entries, List<Hash> hashes, List<Hash> known) {
+        long shared = IntStream.range(0, Math.min(hashes.size(), known.size()))
+                .filter(page -> hashes.get(page).equals(known.get(page)))
+                .count();
+        return (int) Math.max(0, entries - shared * PAGE);
+    }
+
     public Changes changesSince(Digest known, Committee committee, Parameters parameters) {
         return new Changes(
                 lacking(banks, digest.banks, known.banks),

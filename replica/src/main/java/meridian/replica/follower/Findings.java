@@ -8,7 +8,6 @@ import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedHead;
 import meridian.protocol.proof.FeedPage;
 import meridian.protocol.proof.FeedSection;
-import meridian.protocol.proof.ProvenBlock;
 import meridian.replica.storage.OpenBlock;
 import meridian.replica.storage.StoredBlock;
 
@@ -28,19 +27,6 @@ final class Findings {
         }
         return page.proved(height ->
                 blocks.stream().filter(block -> block.height() == height).findFirst());
-    }
-
-    static Optional<Found> batchAt(List<OpenBlock> blocks, int index) {
-        if (blocks.isEmpty()) return Optional.empty();
-        ProvenBlock block = blocks.getFirst().proven();
-        for (int i = 0; i < block.batchResults().size(); i++) {
-            int within = index - block.batchResults().get(i).firstIndex();
-            if (within >= 0 && within < block.outcomes(i).size()) {
-                var finding = new Finding.BatchAt(block.block().batches().get(i), block.batchProof(i));
-                return Optional.of(new Found(block.block().height(), finding));
-            }
-        }
-        return Optional.empty();
     }
 
     static Optional<Found> headerAt(List<OpenBlock> blocks) {

@@ -110,8 +110,14 @@ final class HistoryReads {
                         null));
     }
 
-    void batchAt(Asker asker, Question.BatchAt question) {
-        inBlock(asker, question.height(), blocks -> Findings.batchAt(blocks, question.index()));
+    /// @param extract gives what the asker may have of the block, on the loop that decodes it
+    void extract(Asker asker, long height, Function<OpenBlock, Optional<Finding>> extract) {
+        inBlock(
+                asker,
+                height,
+                blocks -> blocks.stream()
+                        .findFirst()
+                        .flatMap(block -> extract.apply(block).map(finding -> new Found(block.height(), finding))));
     }
 
     void headerAt(Asker asker, Question.HeaderAt question) {
@@ -241,12 +247,13 @@ final class HistoryReads {
     private boolean answer(Search search, Optional<Found> found, ChainView chain) {
         if (found.isEmpty()) return false;
         long height = found.get().height();
+        Finding finding = found.get().finding();
         Optional<Anchor> anchor = Optional.ofNullable(search.known)
                 .filter(known -> known.commit().height() == height)
-                .or(() -> found.get().finding() instanceof Finding.BatchAt
+                .or(() -> finding instanceof Finding.BatchAt || finding instanceof Finding.OperationAt
                         ? chain.bestAnchor(height, epochs.get())
                         : chain.anchor(height, epochs.get()));
-        anchor.ifPresent(proof -> search.asker.answer(proof, found.get().finding()));
+        anchor.ifPresent(proof -> search.asker.answer(proof, finding));
         return anchor.isPresent();
     }
 }

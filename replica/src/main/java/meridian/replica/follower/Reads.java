@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentRecords;
-import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.ClientMessage;
@@ -20,8 +20,6 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
-import meridian.protocol.proof.EpochChain;
-import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.RosterPages;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.Ledger;
@@ -38,11 +36,13 @@ public final class Reads implements Part {
     /// A finding can fill most of a message, so a gateway that lacks more gets those first and asks again.
     private static final int HANDOVERS_BESIDE_A_FINDING = 16;
 
-    /// For each bank, since a few bytes ask for a page of them.
-    private static final int HANDOVERS_PER_SECOND = 16 * EpochChain.PAGE;
+    /// Of all answers to one bank, since a few bytes ask for a megabyte.
+    private static final long ANSWER_BYTES_PER_SECOND = 64 << 20;
 
-    /// Likewise, of the register of agents.
-    private static final int AGENTS_PER_SECOND = 2 * AgentRegister.MAX_ENTRIES;
+    private static final Duration ANSWER_BURST = Duration.ofMillis(125);
+
+    /// Sending so many banks, nodes or agents costs the execution loop about as much as a proof.
+    private static final int ENTRIES_PER_PROOF = 8;
 
     private static final Duration HEIGHT_WAIT = Duration.ofMillis(100);
     private static final Duration CURRENCY_PAUSE = Duration.ofMillis(500);
@@ -52,18 +52,26 @@ public final class Reads implements Part {
     private final BooleanSupplier isCurrent;
     private final HistoryReads history;
     private final ReadTurns toExecution;
-    private final Map<Integer, TokenBucket> handoversByBank = new ConcurrentHashMap<>();
-    private final Map<Integer, TokenBucket> agentsByBank = new ConcurrentHashMap<>();
+    private final Supplier<@Nullable MembershipState> membership;
+    private final Disclosure disclosure;
+    private final Map<Integer, TokenBucket> answerBytes = new ConcurrentHashMap<>();
     private final OpenQueries openQueries = new OpenQueries();
     private volatile boolean wasCurrent;
 
-    /// Of the roster that was last asked for. On the execution loop.
-    private RosterPages pages = RosterPages.NONE;
+    /// Of the roster that was last asked for. The execution loop writes it.
+    private volatile RosterPages pages = RosterPages.NONE;
 
     /// Serves from the pipeline's state and block log.
     ///
     /// @param isCurrent says, on any thread, whether this node has reason to believe that it is up to date
-    public Reads(Platform platform, Follower follower, BooleanSupplier isCurrent) {
+    /// @param membership gives, on any thread, the state of the last executed block
+    public Reads(
+            Platform platform,
+            Follower follower,
+            BooleanSupplier isCurrent,
+            Supplier<@Nullable MembershipState> membership) {
+        this.membership = membership;
+        this.disclosure = new Disclosure(this::hasFourthRules, follower.loop()::nanoTime);
         this.platform = platform;
         this.follower = follower;
         this.isCurrent = isCurrent;
@@ -75,6 +83,12 @@ public final class Reads implements Part {
                 history.storing(blocks);
             }
         });
+    }
+
+    /// A node that does not know takes the stricter rules.
+    private boolean hasFourthRules() {
+        MembershipState state = membership.get();
+        return state == null || state.hasFourthRules();
     }
 
     @Override
@@ -97,17 +111,33 @@ public final class Reads implements Part {
     }
 
     private void sendHandovers(Peer.Gateway gateway, long epoch) {
-        List<Handover> page = follower.epochs().pageFrom(epoch);
-        long nowNanos = follower.loop().nanoTime();
-        TokenBucket allowance = handoversByBank.computeIfAbsent(
-                gateway.bank(), _ -> new TokenBucket(HANDOVERS_PER_SECOND, Duration.ofSeconds(1), nowNanos));
-        if (allowance.tryTake(page.size(), nowNanos)) platform.network().send(gateway, new ClientMessage.Epochs(page));
+        var _ = sendIfAffordable(
+                gateway, new ClientMessage.Epochs(follower.epochs().pageFrom(epoch)));
+    }
+
+    private boolean sendIfAffordable(Peer.Gateway gateway, ClientMessage answer) {
+        if (!canAfford(gateway)) return false;
+        allowanceOf(gateway).take(answer.encoded().length, follower.loop().nanoTime());
+        platform.network().send(gateway, answer);
+        return true;
+    }
+
+    private boolean canAfford(Peer.Gateway gateway) {
+        return allowanceOf(gateway).hasTokens(follower.loop().nanoTime());
+    }
+
+    private TokenBucket allowanceOf(Peer.Gateway gateway) {
+        return answerBytes.computeIfAbsent(
+                gateway.bank(),
+                _ -> new TokenBucket(
+                        ANSWER_BYTES_PER_SECOND, ANSWER_BURST, follower.loop().nanoTime()));
     }
 
     private void admit(Peer.Gateway gateway, Query query) {
         FollowerStatus status = follower.status();
         boolean serves = status.isFollowing()
                 && status.roster().hasBank(gateway.bank())
+                && canAfford(gateway)
                 && (isCurrent.getAsBoolean()
                         || (wasCurrent && sufficientHeight(query.question()) <= status.certifiedHeight()));
         boolean isEpochsBehind = follower.epochs().epoch() - query.epoch() > HANDOVERS_BESIDE_A_FINDING;
@@ -129,6 +159,7 @@ public final class Reads implements Part {
             case Question.EarlyBalance _ -> 1;
             case Question.Feed feed -> feed.minHeight();
             case Question.BatchAt at -> at.height();
+            case Question.OperationAt at -> at.place().height();
             case Question.HeaderAt at -> at.height();
             case Question.Members _,
                     Question.RosterChanges _,
@@ -150,26 +181,44 @@ public final class Reads implements Part {
     private void dispatch(Asker asker, Question question) {
         int bank = asker.bank();
         switch (question) {
-            case Question.Head head -> read(asker, head.minHeight(), at -> new Finding.Head(at.proveBank(bank)));
+            case Question.Head head -> read(asker, head.minHeight(), 0, at -> new Finding.Head(at.proveBank(bank)));
             case Question.Balance balance -> read(asker, balance, false, Finding.Balance::new);
             case Question.EarlyBalance(var balance) -> read(asker, balance, true, Finding.EarlyBalance::new);
             case Question.Members(long minHeight) ->
                 read(
                         asker,
                         minHeight,
+                        RosterPages.NONE.entriesBeyond(
+                                RosterPages.NONE.digest(), follower.status().roster()),
                         at -> new Finding.Members(at.roster(), at.membership().recordsHash(), at.summary()));
             case Question.RosterChanges(long minHeight, var known) ->
-                read(asker, minHeight, at -> rosterSince(known, at));
-            case Question.Agents agents -> read(asker, agents.minHeight(), at -> agentsFor(bank, agents, at));
+                read(
+                        asker,
+                        minHeight,
+                        pages.entriesBeyond(known, follower.status().roster()),
+                        at -> rosterSince(known, at));
+            case Question.Agents agents ->
+                read(asker, agents.minHeight(), agentsBeyond(agents.knownEntries()), at -> agentsFor(agents, at));
             case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
             case Question.Chain chain -> history.chain(asker, chain);
-            case Question.BatchAt at -> {
-                if (at.height() <= follower.status().certifiedHeight()) history.batchAt(asker, at);
-                else read(asker, 1, new BatchRead(asker, at));
-            }
+            case Question.BatchAt at -> extract(asker, at);
+            case Question.OperationAt(var at, var _) -> extract(asker, at);
             case Question.ResultAt at -> history.resultAt(asker, at);
             case Question.HeaderAt at -> history.headerAt(asker, at);
         }
+    }
+
+    private void extract(Asker asker, Question.BatchAt at) {
+        Runnable search =
+                () -> history.extract(asker, at.height(), block -> disclosure.extract(asker.bank(), block, at.index()));
+        if (at.height() <= follower.status().certifiedHeight()) search.run();
+        else read(asker, 1, new BlockRead(asker, at.height(), search));
+    }
+
+    private int agentsBeyond(int known) {
+        MembershipState state = membership.get();
+        AgentRecords agents = state == null ? null : state.agents();
+        return agents == null ? 0 : Math.max(0, agents.register().entries().size() - known);
     }
 
     private Finding rosterSince(RosterPages.Digest known, Ledger at) {
@@ -181,18 +230,14 @@ public final class Reads implements Part {
                 at.summary());
     }
 
-    /// Null before the switch, if the asker knows more than this state, or if its bank has asked for too much.
-    private @Nullable Finding agentsFor(int bank, Question.Agents question, Ledger at) {
+    /// Null before the switch, or if the asker knows more than this state.
+    private static @Nullable Finding agentsFor(Question.Agents question, Ledger at) {
         MembershipState state = at.membership();
         AgentRecords agents = state.agents();
         if (agents == null) return null;
         List<AgentEntry> all = agents.register().entries();
         if (question.knownEntries() > all.size()) return null;
         List<AgentEntry> added = all.subList(question.knownEntries(), all.size());
-        long nowNanos = follower.loop().nanoTime();
-        TokenBucket allowance = agentsByBank.computeIfAbsent(
-                bank, _ -> new TokenBucket(AGENTS_PER_SECOND, Duration.ofSeconds(1), nowNanos));
-        if (!allowance.tryTake(added.size(), nowNanos)) return null;
         return new Finding.Agents(agents.cutOver(), added, state.rosterHash(), state.otherRecordsHash(), at.summary());
     }
 
@@ -201,12 +246,13 @@ public final class Reads implements Part {
         List<AccountId> accounts = question.accounts();
         Function<Ledger, @Nullable Finding> prove =
                 at -> finding.apply(accounts.stream().map(at::proveAccount).toList());
-        if (accounts.stream().anyMatch(account -> account.bank() != asker.bank())) asker.unavailable();
+        if (!Disclosure.isOwn(asker.bank(), question)) asker.unavailable();
         else read(asker, accounts.size(), new ProofRead(asker, question.minHeight(), true, isExact, prove));
     }
 
-    private void read(Asker asker, long minHeight, Function<Ledger, @Nullable Finding> prove) {
-        read(asker, 1, new ProofRead(asker, minHeight, false, false, prove));
+    /// @param entries how many banks, nodes or agents the answer will list
+    private void read(Asker asker, long minHeight, int entries, Function<Ledger, @Nullable Finding> prove) {
+        read(asker, 1L + entries / ENTRIES_PER_PROOF, new ProofRead(asker, minHeight, false, false, prove));
     }
 
     private void read(Asker asker, long proofs, StateRead read) {
@@ -306,26 +352,13 @@ public final class Reads implements Part {
     }
 
     /// Waits a moment for its block, since a receipt is often wanted straight after an early answer.
-    private final class BatchRead implements StateRead {
-        private final Asker asker;
-        private final Question.BatchAt question;
-
-        BatchRead(Asker asker, Question.BatchAt question) {
-            this.asker = asker;
-            this.question = question;
-        }
-
-        @Override
-        public long minHeight() {
-            return question.height();
-        }
-
+    private record BlockRead(Asker asker, long minHeight, Runnable search) implements StateRead {
         @Override
         public void take(Ledger ledger) {}
 
         @Override
         public void certified(Anchor anchor) {
-            history.batchAt(asker, question);
+            search.run();
         }
 
         @Override
@@ -355,22 +388,20 @@ public final class Reads implements Part {
 
         @Override
         public void answer(Anchor anchor, Finding finding) {
-            send(new ClientMessage.Reply(query.id(), follower.epochs().pageFrom(query.epoch()), anchor, finding));
+            var reply = new ClientMessage.Reply(query.id(), follower.epochs().pageFrom(query.epoch()), anchor, finding);
+            if (disclosure.permits(bank(), query.question(), finding) && sendIfAffordable(gateway, reply)) close();
+            else unavailable();
         }
 
         @Override
         public void unavailable() {
-            send(new ClientMessage.Unavailable(query.id()));
+            close();
+            platform.network().send(gateway, new ClientMessage.Unavailable(query.id()));
         }
 
         @Override
         public void superseded() {
             close();
-        }
-
-        private void send(ClientMessage reply) {
-            close();
-            platform.network().send(gateway, reply);
         }
 
         private void close() {

@@ -3,14 +3,17 @@ package meridian.replica.storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.message.Finding.Chain.Link;
+import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.BlockResults;
+import meridian.protocol.proof.ProvenBatch;
 import meridian.protocol.proof.ProvenBlock;
 import meridian.protocol.proof.ResultProof;
 import meridian.protocol.wire.Reader;
@@ -25,6 +28,7 @@ public final class OpenBlock {
     private @Nullable List<Place> places;
     private @Nullable List<ResultProof> proofs;
     private @Nullable OpenFeeds feeds;
+    private @Nullable ProvenBatch lastProven;
 
     public OpenBlock(byte[] record) {
         this.record = record;
@@ -44,15 +48,40 @@ public final class OpenBlock {
     }
 
     public List<Link> batchesOf(IntPredicate banks) {
-        if (places == null) places = findPlaces();
-        var links = new ArrayList<Link>();
-        for (Place place : places) {
-            if (!banks.test(place.bank)) continue;
-            Batch batch = Batch.read(new Reader(ByteBuffer.wrap(record, place.offset, record.length - place.offset)));
-            links.add(
-                    new Link(batch, place.result.resultOf(batch, height(), place.firstIndex), place.result.outcomes()));
+        return places().stream()
+                .filter(place -> banks.test(place.bank))
+                .map(this::linkAt)
+                .toList();
+    }
+
+    /// The batch that holds the operation with this index, if there is one.
+    public Optional<ProvenBatch> batchAt(int index) {
+        if (lastProven != null && lastProven.holds(height(), index)) return Optional.of(lastProven);
+        for (Place place : places()) {
+            if (index >= place.firstIndex + place.result.outcomes().size()) continue;
+            Link link = linkAt(place);
+            lastProven = new ProvenBatch(link.batch(), new BatchProof(proofOf(link.result()), link.outcomes()));
+            return Optional.of(lastProven);
         }
-        return links;
+        return Optional.empty();
+    }
+
+    public boolean closesADay() {
+        return BlockResults.read(StoredBlock.atResults(record))
+                        .feeds()
+                        .effects()
+                        .closedDay()
+                != 0;
+    }
+
+    private Link linkAt(Place place) {
+        Batch batch = Batch.read(new Reader(ByteBuffer.wrap(record, place.offset, record.length - place.offset)));
+        return new Link(batch, place.result.resultOf(batch, height(), place.firstIndex), place.result.outcomes());
+    }
+
+    private List<Place> places() {
+        if (places == null) places = findPlaces();
+        return places;
     }
 
     /// The result must be one of this block's.

@@ -27,6 +27,7 @@ import meridian.client.core.GatewayListener;
 import meridian.client.core.port.Environment;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -292,6 +293,7 @@ public final class SimGateway extends Host {
                 life.loop("signer")::post,
                 new CurrentConnections(),
                 index,
+                new Environment.Heap(Budget.unbounded(), Budget.unbounded()),
                 new WitnessPool(life.loop("evidence"), scheme),
                 machine.dice().fork());
         world.checker().banks().forgot(bank, name());

@@ -107,7 +107,8 @@ class AbandonedReceiptsTest {
 
     /// A gateway that has just started remembers none.
     private Receipt receiptFromNodes(Consortium branch) {
-        var bank = branch.bank(0);
+        var bank =
+                branch.bank(branch.chain().blockAt(height).batches().getFirst().bank());
         bank.gateway().restart();
         branch.await("the gateway", bank.gateway()::isServing);
         return bank.awaitRead(gateway -> gateway.core().receiptAt(height, 0, ofSeconds(5)));

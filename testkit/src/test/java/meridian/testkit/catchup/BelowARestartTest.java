@@ -130,7 +130,10 @@ class BelowARestartTest {
             if (sent.message() instanceof Reply reply && reply.finding() instanceof Finding.BatchAt) replies.add(reply);
             return List.of(sent.message());
         });
-        branch.bank(2).awaitRead(reader -> reader.core().receiptAt(paid.height(), paid.index(), ofSeconds(5)));
+        // A gateway that has just started remembers none.
+        bank.gateway().restart();
+        branch.await("the gateway", bank.gateway()::isServing);
+        bank.awaitRead(reader -> reader.core().receiptAt(paid.height(), paid.index(), ofSeconds(5)));
         return replies.stream()
                 .filter(reply -> batchOf(reply).proof().result().height() == paid.height())
                 .filter(reply -> batchOf(reply).batch().bank() == payer)

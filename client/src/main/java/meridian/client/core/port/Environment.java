@@ -36,11 +36,12 @@ public record Environment(
         RandomGenerator random) {
     /// A gateway's shares of its process's heap.
     ///
+    /// @param queues the process's, for all work that goes on after its caller has left
     /// @param queue for the operations that it has accepted and not yet indexed
     /// @param cache for what it keeps only to save a question
-    public record Heap(Budget.Share queue, Budget.Share cache) implements AutoCloseable {
+    public record Heap(Budget queues, Budget.Share queue, Budget.Share cache) implements AutoCloseable {
         public Heap(Budget queues, Budget caches) {
-            this(queues.newShare(), caches.newShare());
+            this(queues, queues.newShare(), caches.newShare());
         }
 
         @Override
@@ -48,36 +49,6 @@ public record Environment(
             queue.close();
             cache.close();
         }
-    }
-
-    /// With no bound on its heap.
-    public Environment(
-            Genesis genesis,
-            Roster roster,
-            List<Handover> handovers,
-            SignatureScheme scheme,
-            int bank,
-            ClientSettings settings,
-            Loop loop,
-            Executor helper,
-            Network network,
-            GatewayStore store,
-            WitnessPool witnesses,
-            RandomGenerator random) {
-        this(
-                genesis,
-                roster,
-                handovers,
-                scheme,
-                bank,
-                settings,
-                loop,
-                helper,
-                network,
-                store,
-                new Heap(Budget.unbounded(), Budget.unbounded()),
-                witnesses,
-                random);
     }
 
     /// For logs.

@@ -3,6 +3,7 @@ package meridian.client.core.read;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -262,6 +263,16 @@ public final class Reads implements Guests.Lookups {
                                 && anchor.commit().height() == height
                                 && anchor.commit().block().equals(header.hash())
                         ? header.version()
+                        : null);
+    }
+
+    public CompletableFuture<Instant> timeAt(long height, long deadlineNanos) {
+        return queries.ask(
+                new Question.ResultAt(height),
+                Nodes.Route.ARCHIVES,
+                deadlineNanos,
+                (_, anchor) -> anchor.commit().height() == height
+                        ? Instant.ofEpochMilli(anchor.commit().timeMillis())
                         : null);
     }
 

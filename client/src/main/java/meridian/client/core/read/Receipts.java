@@ -21,11 +21,12 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.OperationProof;
+import meridian.protocol.proof.ProvenBatch;
 import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
-/// Makes receipts from whole batches. Only a few are fetched at a time, so that the ten thousand receipts of one
-/// array cost a handful of questions.
+/// Makes receipts from the bank's own batches, and from single operations of other banks. Only a few are fetched at a
+/// time, so that the ten thousand receipts of one array cost a handful of questions.
 public final class Receipts {
     private static final int MAX_FETCHING = 4;
 
@@ -35,7 +36,7 @@ public final class Receipts {
     private static final int MAX_OPEN = 32;
     private static final int MAX_WAITING = 200_000;
 
-    private record Want(long height, int index, long deadlineNanos, CompletableFuture<Receipt> future) {}
+    private record Want(long height, int index, long pass, long deadlineNanos, CompletableFuture<Receipt> future) {}
 
     private final Loop loop;
     private final Certificates certificates;
@@ -72,10 +73,15 @@ public final class Receipts {
     }
 
     public CompletableFuture<Receipt> at(long height, int index, long deadlineNanos) {
+        return at(height, index, OperationProof.NO_PASS, deadlineNanos);
+    }
+
+    /// The same with a [pass][OperationProof#pass]. Give one only under version 4 of the rules
+    public CompletableFuture<Receipt> at(long height, int index, long pass, long deadlineNanos) {
         if (waiting.size() + ahead.size() >= MAX_WAITING) {
             return CompletableFuture.failedFuture(new UnavailableException("too many receipts are wanted"));
         }
-        var want = new Want(height, index, deadlineNanos, new CompletableFuture<>());
+        var want = new Want(height, index, pass, deadlineNanos, new CompletableFuture<>());
         if (early.holds(height)) ahead.add(want);
         else if (!serveFromMemory(want)) await(want);
         fetchMore();
@@ -137,14 +143,16 @@ public final class Receipts {
 
     private void fetch(Want want) {
         open++;
-        fetching.add(want);
+        // One with a pass brings no neighbours, so nothing is gained by waiting for it.
+        if (want.pass == OperationProof.NO_PASS) fetching.add(want);
         loop.after(PATIENCE_NANOS, () -> {
             if (fetching.remove(want)) fetchMore();
         });
-        var question = new Question.BatchAt(want.height, want.index);
+        var place = new Question.BatchAt(want.height, want.index);
+        Question question = want.pass == OperationProof.NO_PASS ? place : new Question.OperationAt(place, want.pass);
         var _ = queries.ask(question, Nodes.Route.ARCHIVES, want.deadlineNanos, new Wanted(want))
-                .whenComplete((batch, failure) -> {
-                    if (batch != null) serve(want, batch);
+                .whenComplete((receipt, failure) -> {
+                    if (receipt != null) want.future.complete(receipt);
                     else want.future.completeExceptionally(failure);
                     open--;
                     fetching.remove(want);
@@ -153,7 +161,7 @@ public final class Receipts {
     }
 
     /// Below a restart only its history shows the kept branch. If that is lost, the index does for the bank's own.
-    private final class Wanted implements Queries.Check<Proven> {
+    private final class Wanted implements Queries.Check<Receipt> {
         private final Want want;
 
         Wanted(Want want) {
@@ -161,15 +169,20 @@ public final class Receipts {
         }
 
         @Override
-        public @Nullable Proven apply(Finding finding, Anchor anchor) {
-            if (!(finding instanceof Finding.BatchAt(var batch, var proof))
-                    || !isWanted(batch, proof)
-                    || !proof.isIn(anchor.commit())) return null;
-            if (certificates.epochs().isTrusted(anchor)) return proven.add(batch, proof, anchor);
-            // The index vouches for one operation, so the batch is not kept for others.
-            int position = want.index - proof.result().firstIndex();
-            return tenure.hasIndexed(OperationProof.of(batch, proof, position), want.height, want.index)
-                    ? new Proven(batch, proof, anchor)
+        public @Nullable Receipt apply(Finding finding, Anchor anchor) {
+            boolean isTrusted = certificates.epochs().isTrusted(anchor);
+            OperationProof operation = switch (finding) {
+                case Finding.OperationAt(var proof) when isWanted(proof) && proof.isIn(anchor.commit()) -> proof;
+                // The index vouches for one operation, so a batch that rests on it is not kept for others.
+                case Finding.BatchAt(var batch, var proof)
+                when isWanted(batch, proof) && proof.isIn(anchor.commit()) ->
+                    (isTrusted ? proven.add(batch, proof, anchor).operations() : new ProvenBatch(batch, proof))
+                            .operation(want.index);
+                default -> null;
+            };
+            if (operation == null) return null;
+            return isTrusted || tenure.hasIndexed(operation, want.height, want.index)
+                    ? receipt(operation, anchor)
                     : null;
         }
 
@@ -178,8 +191,12 @@ public final class Receipts {
             return true;
         }
 
+        private boolean isWanted(OperationProof proof) {
+            return proof.height() == want.height && proof.index() == want.index;
+        }
+
         private boolean isWanted(Batch batch, BatchProof proof) {
-            return ProvenBatches.holds(proof, want.height, want.index)
+            return new ProvenBatch(batch, proof).holds(want.height, want.index)
                     && proof.result().batch().equals(batch.hash())
                     && proof.outcomes().size() == batch.count();
         }
@@ -187,12 +204,11 @@ public final class Receipts {
 
     private boolean serveFromMemory(Want want) {
         Proven batch = proven.find(want.height, want.index);
-        if (batch != null) serve(want, batch);
+        if (batch != null) want.future.complete(receipt(batch.operations().operation(want.index), batch.anchor()));
         return batch != null;
     }
 
-    private void serve(Want want, Proven batch) {
-        var handovers = certificates.handoversFor(batch.anchor());
-        want.future.complete(new Receipt(batch.operation(want.index), batch.anchor(), handovers));
+    private Receipt receipt(OperationProof operation, Anchor anchor) {
+        return new Receipt(operation, anchor, certificates.handoversFor(anchor));
     }
 }

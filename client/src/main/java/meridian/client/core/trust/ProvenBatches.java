@@ -1,12 +1,11 @@
 package meridian.client.core.trust;
 
 import java.util.ArrayDeque;
-import java.util.function.IntFunction;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
-import meridian.protocol.proof.OperationProof;
+import meridian.protocol.proof.ProvenBatch;
 import org.jspecify.annotations.Nullable;
 
 /// The last few batches that were proven, since receipts are mostly wanted straight after paying, and for neighbours.
@@ -19,28 +18,7 @@ public final class ProvenBatches {
 
     private static final long HEAP_PER_BATCH = 2048;
 
-    public static final class Proven {
-        private final Batch batch;
-        private final BatchProof proof;
-        private final Anchor anchor;
-        private @Nullable IntFunction<OperationProof> operations;
-
-        public Proven(Batch batch, BatchProof proof, Anchor anchor) {
-            this.batch = batch;
-            this.proof = proof;
-            this.anchor = anchor;
-        }
-
-        public Anchor anchor() {
-            return anchor;
-        }
-
-        /// The proof of the operation with this index in the block.
-        public OperationProof operation(int index) {
-            if (operations == null) operations = OperationProof.allOf(batch, proof);
-            return operations.apply(index - proof.result().firstIndex());
-        }
-    }
+    public record Proven(ProvenBatch operations, Anchor anchor) {}
 
     private final ArrayDeque<Proven> recent = new ArrayDeque<>();
     private final Budget.Share share;
@@ -52,15 +30,8 @@ public final class ProvenBatches {
         heap = share.newClaim();
     }
 
-    public static boolean holds(BatchProof proof, long height, int index) {
-        int within = index - proof.result().firstIndex();
-        return proof.result().height() == height
-                && within >= 0
-                && within < proof.outcomes().size();
-    }
-
     public Proven add(Batch batch, BatchProof proof, Anchor anchor) {
-        var proven = new Proven(batch, proof, anchor);
+        var proven = new Proven(new ProvenBatch(batch, proof), anchor);
         recent.addFirst(proven);
         bytes += batch.sizeBytes();
         trim(1);
@@ -73,13 +44,13 @@ public final class ProvenBatches {
             heap.resize(HEAP_PER_BYTE * bytes + HEAP_PER_BATCH * recent.size());
             if (recent.size() <= kept || (recent.size() <= MAX_BATCHES && bytes <= MAX_BYTES && share.hasRoomFor(0)))
                 return;
-            bytes -= recent.removeLast().batch.sizeBytes();
+            bytes -= recent.removeLast().operations.batch().sizeBytes();
         }
     }
 
     public @Nullable Proven find(long height, int index) {
         for (Proven proven : recent) {
-            if (holds(proven.proof, height, index)) return proven;
+            if (proven.operations.holds(height, index)) return proven;
         }
         return null;
     }
