@@ -21,10 +21,12 @@ public final class AbandonedBranch {
 
     private AbandonedBranch() {}
 
-    static void setAside(Path data) {
+    /// @param hasDeparted whether the node has just left a branch, of which it may have stored only the roster
+    static void setAside(Path data, boolean hasDeparted) {
         try {
-            if (requestsIn(data).isEmpty()) return;
+            if (!hasDeparted && requestsIn(data).isEmpty()) return;
             try (var _ = FolderLock.acquire(data)) {
+                Pinning.voidKept(data);
                 for (Path request : requestsIn(data)) {
                     LOG.log(Level.WARNING, "the abandoned branch is kept in " + moveAside(data, Departure.FOLDERS));
                     DurableFiles.delete(request);

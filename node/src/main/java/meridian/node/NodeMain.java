@@ -40,7 +40,7 @@ public final class NodeMain {
             JsonLog.install(settings.name());
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
-            NodeProcess node = start(settings, genesis, ports.apply(settings, genesis));
+            NodeProcess node = start(settings, genesis, ports.apply(settings, genesis), false);
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
             else node.onceStandingBy(() -> Practice.startIfWanted(node::votes));
             return settings.http().certificate();
@@ -48,8 +48,8 @@ public final class NodeMain {
     }
 
     /// A node that leaves an abandoned branch starts again in this process, which nobody may be supervising.
-    private static NodeProcess start(NodeSettings settings, Genesis genesis, Ports ports) {
-        AbandonedBranch.setAside(settings.data());
+    private static NodeProcess start(NodeSettings settings, Genesis genesis, Ports ports, boolean hasDeparted) {
+        AbandonedBranch.setAside(settings.data(), hasDeparted);
         var departed = new CompletableFuture<Void>();
         NodeProcess node = NodeProcess.start(settings, genesis, ports, cause -> {
             if (cause.equals(Departure.CAUSE)) departed.complete(null);
@@ -60,7 +60,7 @@ public final class NodeMain {
             LOG.log(Level.WARNING, "starting again: " + Departure.CAUSE);
             PlannedStop.does(() -> {});
             node.close();
-            start(settings, genesis, ports);
+            start(settings, genesis, ports, true);
         }));
         return node;
     }

@@ -20,6 +20,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -47,12 +48,29 @@ import org.jspecify.annotations.Nullable;
 final class Pinning implements FollowerListener {
 
     private static final String FILE = "pinned";
+    private static final String VOIDED = "pinned-voided";
 
     private static final System.Logger LOG = System.getLogger(Pinning.class.getName());
 
     private record Unproved(long height, Roster roster) {}
 
     private record Kept(long height, Roster roster, List<PublicKey> revoked) implements Writable {
+        /// Null if the file is missing or unreadable.
+        static @Nullable Kept in(Path file, Hash ledger) {
+            if (!Files.exists(file)) return null;
+            try {
+                return Reader.decode(Files.readAllBytes(file), in -> {
+                    Hash stored = Hash.read(in);
+                    var kept = new Kept(in.u64(), Roster.read(in), in.list(Integer.MAX_VALUE, PublicKey::read));
+                    require(stored.equals(kept.checksum(ledger)), "wrong checksum");
+                    return kept;
+                });
+            } catch (IOException | MalformedException e) {
+                LOG.log(Level.WARNING, file + " is unreadable, and is made again from the ledger: " + e);
+                return null;
+            }
+        }
+
         Hash checksum(Hash ledger) {
             return Sha256.of("pinned/1", out -> out.put(ledger).put(this));
         }
@@ -82,12 +100,27 @@ final class Pinning implements FollowerListener {
 
     Pinning(Path data, Genesis genesis, RosterFile given) {
         this.file = data.resolve(FILE);
-        this.given = given;
+        Kept voided = Kept.in(data.resolve(VOIDED), genesis.hash());
+        this.given = voided == null || given.handovers().stream().anyMatch(Handover.Restarted.class::isInstance)
+                ? given
+                : new RosterFile(genesis.hash(), Long.MAX_VALUE, voided.roster(), List.of());
         own = genesis.roster();
-        if (Files.exists(file)) load(genesis.hash());
+        Kept kept = Kept.in(file, genesis.hash());
+        if (kept != null) {
+            own = kept.roster();
+            ownHeight = kept.height();
+            revoked.addAll(kept.revoked());
+            isKept = true;
+        }
         isKnown = isKept
                 || Stream.of(BlockLog.FOLDER, SnapshotStore.FOLDER).noneMatch(name -> Files.exists(data.resolve(name)));
-        needsGiven = given.height() > ownHeight;
+        needsGiven = this.given.height() > ownHeight;
+    }
+
+    /// For a stopped node that leaves its branch. The roster that it kept then only helps it to find the others, as
+    /// `roster.json` does, unless that file is from after a restart ceremony.
+    static void voidKept(Path data) throws IOException {
+        if (Files.exists(data.resolve(FILE))) DurableFiles.move(data.resolve(FILE), data.resolve(VOIDED));
     }
 
     /// Call it before the node starts.
@@ -163,10 +196,19 @@ final class Pinning implements FollowerListener {
         boolean endsGiven = needsGiven && (commit.height() >= given.height() || isLevel.getAsBoolean());
         boolean isNew = !roster.equals(own) || !isKept;
         if (isNew) keep(commit.height(), roster);
-        if (endsGiven) needsGiven = false;
+        if (endsGiven) dropGiven();
         if (endsUnproved) unproved = null;
         if (isNew || endsGiven || endsUnproved) network.accept(roster());
         isKnown = true;
+    }
+
+    private void dropGiven() {
+        needsGiven = false;
+        try {
+            DurableFiles.delete(file.resolveSibling(VOIDED));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean isBeforeUnproved(Commit commit, Roster roster) {
@@ -206,26 +248,6 @@ final class Pinning implements FollowerListener {
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-        }
-    }
-
-    private void load(Hash ledger) {
-        Roster founding = own;
-        try {
-            Reader.decode(Files.readAllBytes(file), in -> {
-                Hash stored = Hash.read(in);
-                ownHeight = in.u64();
-                own = Roster.read(in);
-                revoked.addAll(in.list(Integer.MAX_VALUE, PublicKey::read));
-                require(stored.equals(kept().checksum(ledger)), "wrong checksum");
-                return stored;
-            });
-            isKept = true;
-        } catch (IOException | MalformedException e) {
-            LOG.log(Level.WARNING, file + " is unreadable, and is made again from the ledger: " + e);
-            own = founding;
-            ownHeight = 0;
-            revoked.clear();
         }
     }
 

@@ -17,11 +17,11 @@ class AbandonedBranchFilesTest {
     void onlyARequestMovesTheLedgerAndItMovesNothingElse(@TempDir Path data) throws IOException {
         for (String folder : List.of("blocks", "snapshots", "signing", "epochs", "evidence"))
             Files.writeString(Files.createDirectory(data.resolve(folder)).resolve("file"), folder);
-        AbandonedBranch.setAside(data);
+        AbandonedBranch.setAside(data, false);
         assertTrue(Files.exists(data.resolve("blocks/file")));
 
         Path request = Files.createFile(data.resolve(Departure.PENDING + 2));
-        AbandonedBranch.setAside(data);
+        AbandonedBranch.setAside(data, false);
         assertFalse(Files.exists(request));
         for (String moved : List.of("blocks", "snapshots")) {
             assertFalse(Files.exists(data.resolve(moved)));

@@ -23,6 +23,7 @@ import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.replica.follower.Departure;
 import meridian.replica.follower.Divergence;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +82,25 @@ class PinningTest {
         assertEquals(rotated, again.roster());
         again.reached(commit(5, 0), founding);
         assertEquals(rotated, again.roster());
+    }
+
+    @Test
+    void aVoidedRosterOnlyLeadsToThePeersAndThenGivesWayToALowerOne() throws IOException {
+        started(0)
+                .reached(
+                        commit(1000, 0),
+                        founding.with(founding.requireNode("core").withAddress(new Address("moved", 1))));
+        Files.createFile(data.resolve(Departure.PENDING + 2));
+        AbandonedBranch.setAside(data, false);
+
+        Pinning pinning = started(0);
+        assertEquals(
+                new Address("moved", 1), pinning.roster().requireNode("core").address());
+        pinning.tell(_ -> {}, () -> true);
+        pinning.reached(commit(10, 0), rotated);
+
+        assertEquals(rotated, pinning.roster());
+        assertEquals(rotated, started(0).roster());
     }
 
     @Test

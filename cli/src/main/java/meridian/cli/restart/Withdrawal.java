@@ -24,6 +24,7 @@ import meridian.node.RestartApprovals;
 import meridian.protocol.act.Act;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.json.Json;
+import meridian.protocol.proof.Restart;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -122,6 +123,9 @@ final class Withdrawal {
         for (StoppedNode node : nodes) {
             Certificate<Commit> newest = node.replica().newestCertificate();
             if (newest != null && report.isOutrunBy(newest.statement())) return true;
+            for (Restart restart : node.storedEpochs().restarts()) {
+                if (report.isSeatedBy(restart)) return true;
+            }
         }
         return false;
     }

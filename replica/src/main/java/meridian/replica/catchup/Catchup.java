@@ -324,7 +324,9 @@ public final class Catchup implements Part {
     /// Such a block is of another branch, which a restart may have begun below this node's handovers.
     private boolean isLowerButLater(Commit commit) {
         FollowerStatus status = follower.status();
-        return commit.height() <= status.certifiedHeight() && commit.timeMillis() > status.certifiedTimeMillis();
+        Target target = fetcher.target();
+        return (commit.height() <= status.certifiedHeight() && commit.timeMillis() > status.certifiedTimeMillis())
+                || (!target.isBelow(commit) && commit.timeMillis() > target.timeMillis());
     }
 
     private boolean isNews(Commit commit) {

@@ -17,6 +17,10 @@ public final class Departure {
     /// An empty file in the data folder. Its name ends in the epoch that the node knew to be in office.
     public static final String PENDING = "leaving-for-epoch-";
 
+    /// An empty file in the data folder, until the node has made sure that its voting key signed nothing on that
+    /// branch.
+    public static final String KEY_IN_DOUBT = "key-in-doubt";
+
     /// What is set aside.
     public static final List<String> FOLDERS =
             List.of("snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals", "lineage");
@@ -35,6 +39,7 @@ public final class Departure {
     /// Starts again from the stored blocks.
     void forgetUnstored(EpochChain epochs) {
         store.loop().post(() -> {
+            mark(KEY_IN_DOUBT);
             store.learn(epochs);
             platform.stop(CAUSE);
         });
@@ -53,6 +58,7 @@ public final class Departure {
             }
             LOG.log(WARNING, "a restart ceremony has voided blocks of this node, so it sets its ledger aside");
             // Once overruled handovers are gone, nothing else would show that their blocks are void.
+            mark(KEY_IN_DOUBT);
             mark(PENDING + epoch);
             store.learn(epochs);
             mark(DONE + epoch);

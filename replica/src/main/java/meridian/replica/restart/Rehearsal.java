@@ -290,16 +290,25 @@ public final class Rehearsal {
     }
 
     /// What an earlier ceremony left out is void already. A certificate of an epoch that the reports do not reach
-    /// cannot be checked, and is taken at its word.
+    /// cannot be checked, and is taken at its word unless it is older than the ledger's last restart.
     private boolean counts(ResultCertificate presented) {
         long epoch = presented.commit().epoch();
-        if (epoch > epoch()) return true;
+        if (epoch > epoch()) return !isOlderThanLastRestart(presented.commit());
         Committee committee = epoch == epoch()
                 ? follower.status().roster().committee()
                 : base.epochs().committeeOf(epoch);
         return committee != null
                 && !base.epochs().wasRestartedSince(epoch)
                 && presented.certificate().isValid(base.epochs().domain(), committee);
+    }
+
+    /// A restart's own block has the time of the one before, so the next tells when the ledger went on.
+    private boolean isOlderThanLastRestart(Commit result) {
+        List<Restart> restarts = base.epochs().restarts();
+        if (restarts.isEmpty()) return false;
+        long first = restarts.getLast().order().ends().getLast().height() + 1;
+        Commit resumed = first <= height() ? commitAt(first) : null;
+        return resumed != null && result.timeMillis() < resumed.timeMillis();
     }
 
     private boolean isKept(Commit result) {

@@ -1,5 +1,7 @@
 package meridian.replica.restart;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -11,6 +13,7 @@ import meridian.protocol.crypto.Signable;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.BankDescription;
+import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
 import meridian.protocol.roster.Names;
 import meridian.protocol.roster.Node;
@@ -147,6 +150,12 @@ public record Report(
     /// Whether this result shows that the ledger has gone on since. Fetching its last blocks does not count.
     public boolean isOutrunBy(Commit result) {
         return result.height() > height() && result.timeMillis() > timeMillis;
+    }
+
+    /// Whether that restart has given a seat to a key of this report, which is then used up.
+    public boolean isSeatedBy(Restart restart) {
+        return requireNonNull(restart.order().ends().getLast().nextCommittee()).members().stream()
+                .anyMatch(member -> offers.contains(new Act.Restart.Seat(member.name(), member.votingKey())));
     }
 
     /// Its height without the blocks of epochs before this one, which either are void or lie below their epoch's

@@ -16,6 +16,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.replica.follower.Departure;
 import meridian.replica.port.Platform;
 import meridian.replica.timing.Span;
 import meridian.replica.timing.Timing;
@@ -88,11 +89,25 @@ public final class Fence {
     private void opened(Journal.Opened record) {
         loop.post(() -> {
             guard = new SigningGuard(domain, journal, record);
+            if (fencesKeyOfVoidedBranch(guard)) return;
             journaled = record.blocks();
             sightings.recall(record.sightings);
             check = null;
             tick();
         });
+    }
+
+    /// After a restart ceremony the ledger uses voided heights and epochs again. What a key signed there would conflict
+    /// with what it signs now. One that has never voted stays, since the ceremony may have given it a seat.
+    private boolean fencesKeyOfVoidedBranch(SigningGuard opened) {
+        if (!platform.disk().list().contains(Departure.KEY_IN_DOUBT)) return false;
+        if (opened.hasVotedBefore(Long.MAX_VALUE) || opened.lastCommit() != null) {
+            fence("its key has signed before a restart ceremony that voided this node's blocks");
+            return true;
+        }
+        platform.disk().delete(Departure.KEY_IN_DOUBT);
+        platform.disk().sync();
+        return false;
     }
 
     /// The guard, if its key is the one in this committee and the restart check has cleared it.

@@ -2,6 +2,7 @@ package meridian.testkit.catchup;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static meridian.testkit.catchup.Stories.advance;
 import static meridian.testkit.catchup.TwoBranches.epochsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -13,19 +14,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Offer;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
+import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Salvage;
 import meridian.replica.storage.EpochLog;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.disk.SimBucket;
+import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +73,98 @@ class AbandonedBranchTest {
         absent.expectFence();
         absent.start();
         branches.assertFollows(absent);
+    }
+
+    /// The kept branch will use the voided epochs' numbers again.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatLeavesABranchKeepsItsVotingKeyOnlyIfThatHasNotVoted(boolean hasVoted) {
+        swapOnTheOtherBranch();
+        int seated = other.roster().isSeated(branches.standby(0).name()) ? 0 : 1;
+        other.runFor(ofSeconds(1));
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(hasVoted ? seated : 1 - seated);
+        PublicKey before =
+                requireNonNull(kept.roster().requireNode(absent.name()).votingKey());
+
+        absent.expectFence();
+        absent.start();
+        kept.runFor(ofSeconds(3));
+        branches.assertFollows(absent);
+
+        assertEquals(!hasVoted, before.equals(absent.replica().orderingReport().votingKey()));
+    }
+
+    @Test
+    void aRunningNodeFollowsARestartThatVoidsTwoOfItsEpochs() {
+        swapOnTheOtherBranch();
+        other.voters().stream()
+                .filter(node -> kept.roster().isSeated(node.name()))
+                .findFirst()
+                .orElseThrow()
+                .kill();
+        other.awaitNextCommittee();
+        other.awaitService();
+        branches.holdCeremony();
+        branches.standby(0).kill();
+        SimNode absent = branches.carryOver(0);
+        absent.kill();
+        other.runFor(ofSeconds(2));
+        var ahead = other.voters()
+                .getFirst()
+                .replica()
+                .follower()
+                .blocks()
+                .holdings()
+                .newest();
+        kept.startTraffic(15);
+        kept.await(
+                "a greater height",
+                () -> kept.height() > other.height() && kept.now().compareTo(other.now()) > 0);
+
+        var cut = kept.network().alter(sent -> {
+            if (!sent.isTo(absent)) return List.of(sent.message());
+            return sent.carries(Offer.class) ? List.of(new Offer(List.of(), ahead, List.of(), null)) : List.of();
+        });
+        kept.network().drop(sent -> sent.isTo(absent) && !(sent.message() instanceof FollowMessage));
+        absent.expectFence();
+        absent.start();
+        kept.runFor(ofSeconds(3));
+        cut.end();
+
+        branches.assertFollows(absent);
+    }
+
+    @Test
+    void aVoidedCertificateOfALaterEpochDoesNotStopTheNextCeremony() {
+        swapOnTheOtherBranch();
+        other.voters().getFirst().kill();
+        other.awaitNextCommittee();
+        other.awaitService();
+        other.runFor(ofSeconds(1));
+        var voided = requireNonNull(other.voters()
+                .getFirst()
+                .replica()
+                .follower()
+                .blocks()
+                .holdings()
+                .newest());
+        kept.hosts().forEach(Host::kill);
+        kept.runFor(other.now());
+        branches.holdCeremony();
+        kept.startTraffic(15);
+        kept.await("a greater height", () -> kept.height() > voided.statement().height() + 20);
+
+        kept.hosts().forEach(Host::kill);
+        assertTrue(new Ceremony(kept, kept.newDice())
+                .reporting(report -> {
+                    var held = new Salvage();
+                    held.include(report);
+                    held.present(List.of(ResultCertificate.of(voided)));
+                    return held.report(report.bank(), report.timeMillis(), report.offers());
+                })
+                .hold());
+        kept.awaitService();
     }
 
     @Test

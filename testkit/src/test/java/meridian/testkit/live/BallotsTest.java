@@ -6,12 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.consortium.OwnNodes;
+import meridian.cli.restart.RestartFiles;
 import meridian.protocol.committee.Member;
 import meridian.protocol.json.Json;
+import meridian.protocol.proof.RosterFile;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +44,37 @@ class BallotsTest extends CeremonySandbox {
         eventually("the survivors are level", () -> heightOf("core-1") == heightOf("core-2"));
         run("down");
         for (String node : LOST) Files.move(dataOf(node), root.resolve(node));
+    }
+
+    /// B02 has not run `finish`, so it still has its report. Its replaced key is in a device that is gone.
+    @Test
+    void aBankReportsAnewAfterARestartThatItsNodeFollowedAndWithoutAKeyThatIsGone() throws Exception {
+        report();
+        run(plan(first));
+        run("restart sign " + first);
+        Path kept = dir.resolve("banks/B02/restart.report");
+        byte[] used = Files.readAllBytes(kept);
+        for (String node : LOST) DurableFiles.deleteTree(dataOf(node));
+        long end = new RestartFiles(cluster().genesis().hash())
+                .readPlan(first)
+                .plan()
+                .last()
+                .height();
+        run("restart finish " + first);
+        eventually("the survivors have the restart", () -> heightOf("core-1") == end && heightOf("core-2") == end);
+        run("down");
+        Files.write(kept, used);
+        Files.createFile(dir.resolve(RosterFile.RESTART_PENDING));
+        String gone = "meridian-pkcs11/1 "
+                + cluster().genesis().roster().bank(0).governanceKey() + " pkcs11:token=old?module-path="
+                + root.resolve("gone.so") + "&pin-source=file:" + root.resolve("pin");
+        Files.writeString(dir.resolve("banks/B02/governance.key"), gone + "\n", StandardOpenOption.APPEND);
+
+        report();
+        run(plan(second));
+        run("restart sign " + second);
+        run("restart finish " + second);
+        awaitPayment();
     }
 
     @Test
