@@ -77,7 +77,7 @@ class ConsortiumTest {
     }
 
     @Test
-    void aParticipantJoinsPaysAndChangesItsKeysWithOnlyAGatewayAndNoRestartWaitsForIt() throws Exception {
+    void aParticipantJoinsPaysAndChangesItsKeysWithOnlyAGatewayAndARestartGoesOnWithoutItOnlyIfTold() throws Exception {
         found();
         Path applicants = Files.createDirectory(root.resolve("applicants"));
         for (String bank : List.of("Ash", "Yew")) {
@@ -117,8 +117,11 @@ class ConsortiumTest {
         FOUNDERS.parallelStream()
                 .forEach(bank -> run(bank, "restart report --highest-seen 0 --out", root.resolve(bank)));
         Path plan = root.resolve("restart.json");
-        run("Alder", "restart plan --out=" + plan, published(FOUNDERS, ".report.json"));
-        for (int round = 1; round <= 3; round++) FOUNDERS.forEach(bank -> run(bank, "restart sign", plan));
+        assertEquals(1, exitCode("Alder", "restart plan --out=" + plan, published(FOUNDERS, ".report.json")));
+        run("Alder", "restart plan --void-lost-blocks --out=" + plan, published(FOUNDERS, ".report.json"));
+        assertEquals(1, exitCode("Alder", "restart sign", plan));
+        for (int round = 1; round <= 3; round++)
+            FOUNDERS.forEach(bank -> run(bank, "restart sign --void-lost-blocks", plan));
         FOUNDERS.forEach(bank -> run(bank, "restart finish", plan));
         eventually("Ash pays again", () -> exitCode("Ash", "pay Ash-1 Elm-1 0.25 --id " + new UUID(1, 1)) == 0);
         assertTrue(Launcher.run("balance", "Ash-1", "--dir", root.resolve("Ash"))
