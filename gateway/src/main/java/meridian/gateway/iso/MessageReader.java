@@ -57,6 +57,7 @@ final class MessageReader {
     private String version = "";
     private Content.@Nullable Hashes sharedTerms;
     private String currency = "";
+    private boolean isRecast;
 
     /// @param isFlagged whether its business header calls it a duplicate, or a possible one
     MessageReader(XMLStreamReader2 xml, int maxTransactions, boolean isFlagged) {
@@ -67,6 +68,12 @@ final class MessageReader {
 
     static boolean isDecimal(String text) {
         return DECIMAL.matcher(text).matches();
+    }
+
+    /// Only what [Recast] has written may have its marks.
+    Message readRecast() throws XMLStreamException {
+        isRecast = true;
+        return read();
     }
 
     Message read() throws XMLStreamException {
@@ -116,6 +123,8 @@ final class MessageReader {
                 characters.append(xml.getTextCharacters(), xml.getTextStart(), xml.getTextLength());
             } else if (event == XMLStreamConstants.START_ELEMENT) {
                 if (field != null) throw malformed(field.path() + " holds an element, and not just text");
+                if (TRANSACTION.equals(step) && !isRecast && Recast.MARKS.contains(xml.getLocalName()))
+                    throw malformed("a CdtTrfTxInf holds a " + xml.getLocalName() + ", which is no part of a pacs.008");
                 takeText(name, isContent);
                 Step child = step == null ? null : step.children.get(xml.getLocalName());
                 readElement(child, isContent && (child == null || child.field != Field.DATE));

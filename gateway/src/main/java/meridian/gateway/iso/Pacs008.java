@@ -111,7 +111,7 @@ public final class Pacs008 {
             try {
                 xml.nextTag();
                 xml.nextTag();
-                return new MessageReader(xml, Integer.MAX_VALUE, isFlagged).read();
+                return new MessageReader(xml, Integer.MAX_VALUE, isFlagged).readRecast();
             } finally {
                 xml.close();
             }

@@ -4,12 +4,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import meridian.gateway.json.Invalid;
 
 /// Reads a pacs.009 or a pacs.004 as the pacs.008 that it amounts to, so that all three have one reader, one [Content]
 /// and one [Settler]. Seals rest on the result, so it can never change.
 final class Recast {
+    /// The last element of a recast transaction. A pacs.008 with one would have its content, and so its seal and
+    /// its verdict.
+    static final Set<String> MARKS = Set.of(Kind.BANK_TRANSFER.root, Kind.RETURN.transaction());
+
     private static final String NO_ACCOUNT = "NOTPROVIDED";
     private static final String AMOUNT = "IntrBkSttlmAmt";
     private static final String DATE = "IntrBkSttlmDt";

@@ -256,6 +256,15 @@ class SdkMessagesTest {
         JsonNode proof = Json.parse(Files.readAllBytes(dir.resolve(id + ".json")));
         assertEquals("B05-1", Json.text(proof.path("receipt"), "to"));
         assertOnlyItsMessageVerifies(proof, "LOAN");
+
+        String none = "<Id><Othr><Id>NOTPROVIDED</Id></Othr></Id>";
+        String asPayment = Json.text(proof, "message")
+                .replace("FICdtTrf", "FIToFICstmrCdtTrf")
+                .replace("</CdtTrfTxInf>", """
+                        <DbtrAgt>%s</DbtrAgt><DbtrAcct>%s</DbtrAcct><CdtrAgt>%s</CdtrAgt><CdtrAcct>%s</CdtrAcct>
+                        <FICdtTrf/></CdtTrfTxInf>""".formatted(bank.formatted("B04"), none, bank.formatted("B05"), none));
+        assertFails(proof, "holds a FICdtTrf", json -> json.put("message", asPayment));
+        assertFails(proof, "holds a TxInf", json -> json.put("message", asPayment.replace("<FICdtTrf/>", "<TxInf/>")));
     }
 
     private static void assertOnlyItsMessageVerifies(JsonNode proof, String word) throws Exception {

@@ -48,6 +48,11 @@ class SeedsTest {
         assertDoesNotThrow(() -> plot.run(WideSeeds.FIRST));
     }
 
+    @Test
+    void theFirstSeedInWhichBanksMeddleKeepsEveryPromise() {
+        assertLongEnough(RandomRun.run(20));
+    }
+
     /// A change to the code changes what a seed does, so each bug also has a scenario of its own. The journal says
     /// what each of these found.
     @ParameterizedTest
