@@ -164,7 +164,7 @@ class MessageLifeTest {
     void anAcknowledgedCreditDoesNotComeAgainWithALateCopyOfItsOffer() {
         var carried = new ArrayList<PostMessage.Carry>();
         consortium.network().tap((machine, message) -> {
-            if (machine.startsWith("standby") && message instanceof PostMessage.Carry carry && carry.bank() == 0)
+            if (!machine.startsWith("gateway") && message instanceof PostMessage.Carry carry && carry.bank() == 0)
                 carried.add(carry);
         });
         banks.systems.judge(payee, banks.offered(5), "");

@@ -182,9 +182,9 @@ class MessageSeedsTest {
             consortium.after(dice.millis(500, 5000), () -> gateway.setClockError(Duration.ZERO));
         }
 
-        /// The participants' gateways run on.
+        /// The participants' gateways run on, and have read blocks that the nodes must make again.
         void holdCeremony() {
-            consortium.nodes().forEach(Host::kill);
+            consortium.nodes().forEach(Host::cutPower);
             assertTrue(new Ceremony(consortium, dice.fork()).hold());
         }
 
