@@ -48,6 +48,8 @@ export interface Hold {
   state: HoldState;
   /** Proves the hold's terms and its reference. */
   placed: ProvenReceipt;
+  /** While it is open, on the gateway's word. It is sooner than in `placed` if the longest life has been lowered. */
+  expiresMs?: bigint;
   /** Proves that it was posted or voided. */
   decided?: ProvenReceipt;
 }
@@ -241,7 +243,8 @@ export class Gateway {
     const placed = await this.#receiptAt(until, found.placed);
     const isHold = placed.kind === "hold" && placed.status === "applied";
     check(isHold && placed.id === id.toLowerCase() && placed.bank === payerBank, `the receipt does not place ${id}`);
-    if (state === "open" || state === "expired") return { state, placed };
+    if (state === "open") return { state, placed, expiresMs: found.expires_ms };
+    if (state === "expired") return { state, placed };
     check(ended, `nothing shows that ${id} was ${state}`);
     const decided = await this.#receiptAt(until, ended);
     check(decides(decided, placed, state), `the receipt does not show that ${id} was ${state}`);

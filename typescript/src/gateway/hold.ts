@@ -8,6 +8,7 @@ export type Position = z.output<typeof position>;
 
 export const holdSchema = z.object({
   state: z.enum(["open", "posted", "voided", "expired"]),
+  expires_ms: unsignedOf(63n),
   placed: position,
   ended: position.optional(),
   as_of: unsignedOf(63n),

@@ -26,6 +26,7 @@ import meridian.client.Lookup;
 import meridian.client.ReceiptLookup;
 import meridian.client.Rival;
 import meridian.client.Turn;
+import meridian.client.UnavailableException;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
@@ -46,6 +47,7 @@ import meridian.protocol.message.PostMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Receiver;
 import meridian.protocol.proof.BalanceProof;
@@ -266,8 +268,8 @@ public final class Gateway implements Receiver {
     ///
     /// @param packed from an `OperationsBuilder` of this bank, not to be changed
     ///     afterwards
-    /// @throws IllegalArgumentException if there are too many, or a linked group is broken; nothing is submitted
-    ///     then
+    /// @throws IllegalArgumentException if there are too many, a linked group is broken, or the builder was another
+    ///     bank's; nothing is submitted then
     public CompletableFuture<Answers> submit(byte[] packed, Duration timeout) {
         return submit(packed, null, timeout);
     }
@@ -286,10 +288,11 @@ public final class Gateway implements Receiver {
     public CompletableFuture<Answers> submit(
             byte[] packed, List<Rival> rivals, @Nullable Turn turn, Await await, Duration timeout) {
         requireNonNull(await, "await");
-        var submission = Submission.of(packed, turn, await, loop.nanoTime(), deadlineNanos(timeout))
+        byte[] operations = OperationsBuilder.bytesOf(packed, bank());
+        var submission = Submission.of(operations, turn, await, loop.nanoTime(), deadlineNanos(timeout))
                 .unless(rivals);
         if (basis != null) submission.endWhen(this::isOutdated);
-        environment.store().foresee(packed);
+        environment.store().foresee(operations);
         inbox.offer(new Write(engine.tenure.writes(), submission));
         return submission.future();
     }
@@ -430,7 +433,18 @@ public final class Gateway implements Receiver {
 
     /// The supply, the business day and ledger time.
     public CompletableFuture<LedgerFacts> facts(long minHeight, Duration timeout) {
-        return read(minHeight, timeout, (floor, deadline) -> engine.reads.facts(floor, hasCaller, deadline));
+        return read(
+                minHeight,
+                timeout,
+                (floor, deadline) -> engine.reads.facts(floor, hasCaller, deadline, engine.rosters));
+    }
+
+    /// When an open hold of the bank's expires, which is sooner than it was placed for if the longest life has been
+    /// lowered. It needs version 4 of the rules, and no node answers for a hold that has ended.
+    public CompletableFuture<Long> expiryOf(Operation.Hold hold, long minHeight, Duration timeout) {
+        if (agents().fourth() == null)
+            return CompletableFuture.failedFuture(new UnavailableException("it needs version 4 of the rules"));
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.expiryOf(hold, floor, deadline));
     }
 
     /// The dates of business days, and when they close.

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import meridian.client.Feed;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.BalanceProof;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Handover;
@@ -31,6 +33,8 @@ import org.rocksdb.RocksDBException;
 public final class HoldBook implements AutoCloseable {
     /// In heights. Each further step back is twice as long.
     private static final long FIRST_STEP = 256;
+
+    private static final Duration PROOF_PATIENCE = Duration.ofSeconds(1);
 
     private final Gateway gateway;
     private final Path folder;
@@ -64,6 +68,40 @@ public final class HoldBook implements AutoCloseable {
     public HoldLookup find(Gateway through, int payerBank, UUID id, long minHeight, Duration timeout)
             throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        HoldLookup found = findInFeed(through, payerBank, id, minHeight, timeout, deadlineNanos);
+        while (true) {
+            try {
+                return completed(found, deadlineNanos);
+            } catch (UnavailableException _) {
+                // It may have ended since.
+                found = findInFeed(through, payerBank, id, minHeight, left(deadlineNanos), deadlineNanos);
+            }
+        }
+    }
+
+    /// Adds what the feed does not tell: the names of its banks, and whether its life has been shortened.
+    private HoldLookup completed(HoldLookup found, long deadlineNanos) {
+        HoldFate fate = found.fate();
+        if (fate == null) return found;
+        Operation.Hold placed = fate.hold();
+        Gateway reader = gateway.withOwnFloor().withNoCaller();
+        if (!gateway.roster().hasBank(Math.max(placed.from().bank(), placed.to().bank())))
+            await(reader.facts(found.asOf(), left(deadlineNanos)));
+        if (fate.state() != HoldFate.State.OPEN) return found;
+        // A gateway that has just started may not have heard of the switch.
+        if (gateway.agents().fourth() == null && gateway.status().quorum())
+            await(gateway.confirmRoster(left(deadlineNanos)));
+        if (gateway.agents().fourth() == null) return found;
+        Duration patience = Collections.min(List.of(PROOF_PATIENCE, left(deadlineNanos)));
+        long expiresMs = await(reader.expiryOf(placed, found.asOf(), patience));
+        var terms = new Operation.Hold(
+                placed.id(), placed.from(), placed.to(), placed.amount(), expiresMs, placed.reference());
+        return new HoldLookup(new HoldFate(fate.state(), terms, fate.placed(), null), found.asOf());
+    }
+
+    private HoldLookup findInFeed(
+            Gateway through, int payerBank, UUID id, long minHeight, Duration timeout, long deadlineNanos)
+            throws InterruptedException {
         // Any balance proof gives a certified height together with the handovers that lead to it.
         BalanceProof now = await(through.balance(new AccountId(gateway.bank(), 0), minHeight, timeout));
         int lineage = (int) now.handovers().stream()

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What became of a hold. Its money moved only if it is [State#POSTED].
 ///
-/// @param hold the terms on which it was placed
+/// @param hold the terms on which it was placed, and while it is open the expiry that it has now
 /// @param ended null while it is open. Where it was posted or voided there is a receipt, as where it was placed
 public record HoldFate(
         State state,

@@ -66,7 +66,7 @@ final class IndexCosts {
             long[] ids = random.longs(2 * BATCH).toArray();
             var operations = new OperationsBuilder(table.summary().bank(), BATCH);
             for (int i = 0; i < ids.length; i += 2) operations.transfer(ids[i], ids[i + 1], 1, 2, 1);
-            byte[] packed = operations.packed();
+            byte[] packed = operations.bytes();
             table.foresee(packed);
             finding -= clock.getCurrentThreadCpuTime();
             table.expect(ids, BATCH);

@@ -35,11 +35,11 @@ final class SampleIds {
         for (int i = 0; i < BATCH; i++) operations.transfer(0, (long) number * BATCH + i, 1, 2, 1);
         var outcomes = new byte[BATCH];
         Arrays.fill(outcomes, Outcome.APPLIED.code());
-        return new Addition(marker(number, number), operations.packed(), outcomes, 0, number % 40 < 20);
+        return new Addition(marker(number, number), operations.bytes(), outcomes, 0, number % 40 < 20);
     }
 
     static byte[] transfer(long id, long amount) {
-        return new OperationsBuilder(BANK).transfer(0, id, 1, 2, amount).packed();
+        return new OperationsBuilder(BANK).transfer(0, id, 1, 2, amount).bytes();
     }
 
     static @Nullable Entry find(RocksStore store, long id, long amount) {

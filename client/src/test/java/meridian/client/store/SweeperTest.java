@@ -172,7 +172,7 @@ class SweeperTest {
         for (int i = 0; i < BATCH; i++) operations.transfer(high(number, i), low(i), 1, 2, 1);
         var outcomes = new byte[BATCH];
         Arrays.fill(outcomes, Outcome.APPLIED.code());
-        return new Addition(SampleIds.marker(number, number), operations.packed(), outcomes, 0, true);
+        return new Addition(SampleIds.marker(number, number), operations.bytes(), outcomes, 0, true);
     }
 
     private static long timeOf(int batch) {

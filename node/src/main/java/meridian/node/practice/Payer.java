@@ -41,7 +41,7 @@ final class Payer {
         var operations = new OperationsBuilder(bank, transfers);
         for (int i = 0; i < transfers; i++, paid++)
             operations.transfer(1, paid, 1 + paid % ACCOUNTS, new AccountId(bank, 1 + (paid + 1) % ACCOUNTS).key(), 1);
-        send(Batch.after(head, domain, signer, bank, operations.packed(), transfers), members);
+        send(Batch.after(head, domain, signer, bank, operations.bytes(), transfers), members);
     }
 
     private void send(Batch batch, List<Peer.Node> to) {

@@ -13,6 +13,7 @@ import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
 import meridian.protocol.proof.FeedPage;
+import meridian.protocol.proof.HoldProof;
 import meridian.protocol.proof.OperationProof;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.ResultProof;
@@ -38,6 +39,7 @@ public sealed interface Finding extends Writable {
             .with(5, Feed.class, in -> new Feed(FeedPage.read(in)))
             .with(6, Members.class, Members::read)
             .with(20, RosterChanges.class, RosterChanges::read)
+            .with(30, OpenHold.class, in -> new OpenHold(HoldProof.read(in)))
             .with(7, ResultAt.class, _ -> new ResultAt())
             .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)))
             .with(
@@ -47,6 +49,13 @@ public sealed interface Finding extends Writable {
             .with(10, Agents.class, Agents::read);
 
     record Head(BankProof proof) implements Finding {
+        @Override
+        public void write(Writer out) {
+            out.put(proof);
+        }
+    }
+
+    record OpenHold(HoldProof proof) implements Finding {
         @Override
         public void write(Writer out) {
             out.put(proof);

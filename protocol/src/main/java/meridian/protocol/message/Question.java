@@ -1,6 +1,7 @@
 package meridian.protocol.message;
 
 import java.util.List;
+import java.util.UUID;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.proof.RosterPages;
 import meridian.protocol.wire.Reader;
@@ -22,6 +23,7 @@ public sealed interface Question extends Writable {
             .with(5, Feed.class, in -> new Feed(in.u64(), in.u64()))
             .with(6, Members.class, in -> new Members(in.u64()))
             .with(20, RosterChanges.class, in -> new RosterChanges(in.u64(), RosterPages.Digest.read(in)))
+            .with(30, OpenHold.class, in -> new OpenHold(in.u16(), new UUID(in.i64(), in.i64()), in.u64()))
             .with(7, ResultAt.class, in -> new ResultAt(in.u64()))
             .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()))
             .with(9, EarlyBalance.class, in -> new EarlyBalance(Balance.read(in)))
@@ -100,6 +102,17 @@ public sealed interface Question extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(fromHeight).u64(minHeight);
+        }
+    }
+
+    /// A hold that the bank pays or is paid by, if it is open. It is asked only under version 4 of the rules.
+    record OpenHold(int payerBank, UUID id, long minHeight) implements Question {
+        @Override
+        public void write(Writer out) {
+            out.u16(payerBank)
+                    .i64(id.getMostSignificantBits())
+                    .i64(id.getLeastSignificantBits())
+                    .u64(minHeight);
         }
     }
 

@@ -59,7 +59,7 @@ public final class Operations {
     public static byte[] pack(int bank, List<? extends Operation> operations) {
         var builder = new OperationsBuilder(bank, operations.size());
         operations.forEach(builder::add);
-        return builder.packed();
+        return builder.bytes();
     }
 
     public static List<Operation> unpack(int bank, byte[] packed) {

@@ -1,10 +1,16 @@
 package meridian.protocol.operation;
 
 import java.util.UUID;
+import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 
 /// Packs one bank's operations. Equal operations give equal bytes, so a retry can be compared by its bytes.
 public final class OperationsBuilder {
+    /// No operation begins with it.
+    private static final int TAG = 0xFF;
+
+    private static final int TAG_BYTES = 3;
+
     private final int bank;
     private final Writer out;
     private int count;
@@ -69,8 +75,25 @@ public final class OperationsBuilder {
         return out.size();
     }
 
+    /// For a gateway. An operation has only the number of its own bank's account, so these bytes name the bank too.
     public byte[] packed() {
+        return new Writer(TAG_BYTES + out.size()).u8(TAG).u16(bank).raw(bytes()).toBytes();
+    }
+
+    /// The operations alone, as in a batch.
+    public byte[] bytes() {
         return out.toBytes();
+    }
+
+    /// The [#bytes] in either form.
+    ///
+    /// @throws IllegalArgumentException if they were [#packed] for another bank
+    public static byte[] bytesOf(byte[] packed, int bank) {
+        if (packed.length < TAG_BYTES) return packed;
+        var in = new Reader(packed);
+        if (in.u8() != TAG) return packed;
+        if (in.u16() != bank) throw new IllegalArgumentException("the operations were packed for another bank");
+        return in.raw(in.remaining());
     }
 
     private void addTransfer(Operation.Transfer transfer) {

@@ -46,14 +46,14 @@ class OperationsTest {
                 Operations.pack(3, List.of(PLAIN)),
                 new OperationsBuilder(3)
                         .transfer(-1, 2, OWN.number(), OTHER.key(), -7)
-                        .packed());
+                        .bytes());
     }
 
     @Test
     void onlyAGatewaysOwnTransferOrCancelHasALongSeal() {
         var seal = new Reference(LONGEST.hex() + "a2" + "0000000000000005" + "0000000000000006");
         var sealed = new Operation.Transfer(ID, OWN, OTHER, 7, 9, seal, false);
-        byte[] packed = new OperationsBuilder(3).addSealed(sealed).packed();
+        byte[] packed = new OperationsBuilder(3).addSealed(sealed).bytes();
         var cursor = new OperationCursor(3, packed);
         cursor.next();
 
@@ -65,7 +65,7 @@ class OperationsTest {
         assertThrows(IllegalArgumentException.class, () -> Operations.pack(3, List.of(sealed)));
         byte[] hold = new OperationsBuilder(3)
                 .addSealed(new Operation.Hold(ID, OWN, OTHER, 7, 0, seal))
-                .packed();
+                .bytes();
         assertThrows(MalformedException.class, () -> Operations.root(hold, 1));
     }
 

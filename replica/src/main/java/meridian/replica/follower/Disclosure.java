@@ -41,6 +41,10 @@ final class Disclosure {
             case Question.Feed _ -> finding instanceof Finding.Feed(var page) && page.bank() == bank;
             case Question.Balance balance -> finding instanceof Finding.Balance && isOwn(bank, balance);
             case Question.EarlyBalance(var balance) -> finding instanceof Finding.EarlyBalance && isOwn(bank, balance);
+            case Question.OpenHold _ ->
+                finding instanceof Finding.OpenHold(var proof)
+                        && (proof.hold().from().bank() == bank
+                                || proof.hold().to().bank() == bank);
             case Question.Chain _ ->
                 finding instanceof Finding.Chain(var links, var _)
                         && links.stream().allMatch(link -> link.batch().bank() == bank);

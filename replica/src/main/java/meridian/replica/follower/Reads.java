@@ -157,6 +157,7 @@ public final class Reads implements Part {
             case Question.Head head -> head.wantsNews() ? 0 : head.minHeight();
             case Question.Balance balance -> balance.minHeight();
             case Question.EarlyBalance _ -> 1;
+            case Question.OpenHold hold -> hold.minHeight();
             case Question.Feed feed -> feed.minHeight();
             case Question.BatchAt at -> at.height();
             case Question.OperationAt at -> at.place().height();
@@ -200,6 +201,14 @@ public final class Reads implements Part {
             case Question.Agents agents ->
                 read(asker, agents.minHeight(), agentsBeyond(agents.knownEntries()), at -> agentsFor(agents, at));
             case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
+            case Question.OpenHold hold ->
+                read(
+                        asker,
+                        hold.minHeight(),
+                        0,
+                        at -> at.proveHold(hold.payerBank(), hold.id())
+                                .map(Finding.OpenHold::new)
+                                .orElse(null));
             case Question.Chain chain -> history.chain(asker, chain);
             case Question.BatchAt at -> extract(asker, at);
             case Question.OperationAt(var at, var _) -> extract(asker, at);

@@ -3,6 +3,8 @@ package meridian.replica.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -16,6 +18,7 @@ import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.History;
+import meridian.protocol.proof.HoldProof;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.proof.TreePath;
 import meridian.protocol.proof.TreeRoot;
@@ -249,6 +252,11 @@ public final class Ledger {
     /// Proves the account's state, or its absence, against [#commit].
     public AccountProof proveAccount(AccountId account) {
         return state.rules().prove(account, settled.values().rules(), summary());
+    }
+
+    /// Proves an open hold against [#commit]. Empty also if a block that is not final has placed or ended it.
+    public Optional<HoldProof> proveHold(int payerBank, UUID id) {
+        return state.rules().proveHold(payerBank, id, summary());
     }
 
     /// Proves the state of a bank in the roster against [#commit].

@@ -34,7 +34,7 @@ public final class Batches {
         for (int i = 0; i < transfersEach; i++) operations.transfer(1, i, 1, 2, 1);
         var chain = new ArrayList<Batch>();
         for (ChainHead head = OPENED; chain.size() < length; head = requireNonNull(head.after(chain.getLast()))) {
-            chain.add(Batch.after(head, DOMAIN, KEY, bank, operations.packed(), operations.count()));
+            chain.add(Batch.after(head, DOMAIN, KEY, bank, operations.bytes(), operations.count()));
         }
         return chain;
     }
@@ -43,7 +43,7 @@ public final class Batches {
     static Batch after(ChainHead head) {
         var operations = new OperationsBuilder(0, 1);
         operations.transfer(1, 1, 1, 2, 1);
-        return Batch.after(head, DOMAIN, KEY, 0, operations.packed(), operations.count());
+        return Batch.after(head, DOMAIN, KEY, 0, operations.bytes(), operations.count());
     }
 
     public static void pool(BatchPool pool, List<Batch> batches, long arrivedNanos) {

@@ -59,6 +59,7 @@ final class ServedState {
             case Finding.Head(var proof) -> proof.isIn(commit);
             case Finding.BatchAt(var _, var proof) -> proof.isIn(commit);
             case Finding.OperationAt(var proof) -> proof.isIn(commit);
+            case Finding.OpenHold(var proof) -> proof.isIn(commit);
             case Finding.Chain(var _, var last) -> last.isIn(commit);
             case Finding.Feed(var page) when page.end() instanceof FeedPage.InState(var proof) -> proof.isIn(commit);
             default -> true;

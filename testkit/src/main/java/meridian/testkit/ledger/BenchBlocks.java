@@ -89,6 +89,6 @@ final class BenchBlocks {
             traffic.describe(bank, sequence, next);
             builder.transfer(next.idHigh, next.idLow, AccountId.numberOf(next.from), next.to, next.amount);
         }
-        return bench.batch(bank, builder.packed(), count);
+        return bench.batch(bank, builder.bytes(), count);
     }
 }

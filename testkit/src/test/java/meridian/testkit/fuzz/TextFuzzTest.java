@@ -139,7 +139,7 @@ class TextFuzzTest {
                         .count());
         Fuzzer.text(bytes(body), Invalid.class, input -> {
             var valid = Orders.read(input, OperationForm.ANY, vocabulary).valid();
-            if (valid.count() > 0) Operations.root(valid.packed(), valid.count());
+            if (valid.count() > 0) Operations.root(valid.bytes(), valid.count());
         });
     }
 

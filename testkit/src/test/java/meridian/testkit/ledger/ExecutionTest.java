@@ -189,7 +189,7 @@ class ExecutionTest {
                             builder.transfer(
                                     size, i, random.nextInt(100_000), AccountId.key(i % 7, random.nextInt(100_000)), 7);
                         }
-                        return one.batch(bank, builder.packed(), size);
+                        return one.batch(bank, builder.bytes(), size);
                     })
                     .toList());
             assertEquals(block.commit(), many.execute(block.block()).commit());

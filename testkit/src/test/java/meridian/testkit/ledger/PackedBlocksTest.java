@@ -94,7 +94,7 @@ class PackedBlocksTest {
                             payee,
                             1 + random.nextInt(10_000));
                 }
-                batches.add(bench.batch(bank, builder.packed(), 5));
+                batches.add(bench.batch(bank, builder.bytes(), 5));
             }
             records.add(recordOf(bench.execute(batches), bench));
         }

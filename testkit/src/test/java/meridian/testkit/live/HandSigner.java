@@ -45,7 +45,7 @@ final class HandSigner implements AutoCloseable {
         UUID id = UUID.randomUUID();
         byte[] packed = new OperationsBuilder(bank)
                 .transfer(id.getMostSignificantBits(), id.getLeastSignificantBits(), 1, payee.key(), minorUnits)
-                .packed();
+                .bytes();
         return Batch.after(after, genesis.domain(Ed25519.SCHEME), key, bank, packed, 1);
     }
 

@@ -125,7 +125,7 @@ class DecoyLeaderTest {
         for (ChainHead head = consortium.chain().headOf(0);
                 ballast.size() < 2;
                 head = requireNonNull(head.after(ballast.getLast()))) {
-            ballast.add(Batch.after(head, consortium.domain(), own.key(), 0, operations.packed(), operations.count()));
+            ballast.add(Batch.after(head, consortium.domain(), own.key(), 0, operations.bytes(), operations.count()));
         }
         liar.corrupt(new Decoys(censored.or(bank -> bank == 0), ballast));
     }

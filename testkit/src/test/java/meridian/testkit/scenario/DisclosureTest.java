@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +89,7 @@ class DisclosureTest {
         List<Question> refused = List.of(
                 foreign,
                 new Question.EarlyBalance(foreign),
+                new Question.OpenHold(0, new UUID(0, 0), height),
                 scene.place(0),
                 new Question.OperationAt(scene.place(0), OperationProof.NO_PASS),
                 new Question.OperationAt(scene.place(0), scene.proof(1).pass()));

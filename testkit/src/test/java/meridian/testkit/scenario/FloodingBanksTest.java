@@ -93,6 +93,6 @@ class FloodingBanksTest {
         var operations = new OperationsBuilder(rogue.bank());
         for (int i = 0; i < TRANSFERS_EACH; i++) operations.transfer(1, i, 0, 1, 1);
         return Batch.after(
-                head, consortium.domain(), rogue.key(), rogue.bank(), operations.packed(), operations.count());
+                head, consortium.domain(), rogue.key(), rogue.bank(), operations.bytes(), operations.count());
     }
 }

@@ -81,7 +81,7 @@ class FullWindowTest {
         var head = new AtomicReference<>(consortium.chain().headOf(bank));
         return () -> {
             ChainHead last = requireNonNull(head.get());
-            var batch = Batch.after(last, consortium.domain(), key, bank, operations.packed(), operations.count());
+            var batch = Batch.after(last, consortium.domain(), key, bank, operations.bytes(), operations.count());
             head.set(requireNonNull(last.after(batch)));
             return batch;
         };

@@ -95,7 +95,7 @@ class RepeatedPaddingTest {
                 consortium.domain(),
                 key,
                 bank,
-                operations.packed(),
+                operations.bytes(),
                 operations.count());
     }
 

@@ -117,7 +117,7 @@ class SmallBankTest {
             long payee = AccountId.key(2, 1 + random.nextLong(1000));
             builder.transfer(random.nextLong(), random.nextLong(), 1 + random.nextLong(1000), payee, 1);
         }
-        return bench.batch(bank, builder.packed(), transfers);
+        return bench.batch(bank, builder.bytes(), transfers);
     }
 
     private static byte[] recordOf(ExecutedBlock block, Workbench bench) {

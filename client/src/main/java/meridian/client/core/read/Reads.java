@@ -33,6 +33,7 @@ import meridian.client.core.write.Tenure;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
@@ -145,14 +146,19 @@ public final class Reads implements Guests.Lookups {
         return reached.thenApply(_ -> floor.give(floor.leastState(minHeight)));
     }
 
-    public CompletableFuture<LedgerFacts> facts(long minHeight, boolean hasCaller, long deadlineNanos) {
-        return headFrom(floor.leastState(minHeight), deadlineNanos).thenApply(head -> {
-            var commit = head.anchor.commit();
-            if (hasCaller) floor.give(commit.height());
-            var summary = head.proof.summary();
-            long votedDay = head.proof.state().votedDay();
-            return new LedgerFacts(commit.height(), commit.timeMillis(), summary.supply(), summary.day(), votedDay);
-        });
+    /// By then the roster names every bank of their height, so a report that is read from a disk can too.
+    public CompletableFuture<LedgerFacts> facts(
+            long minHeight, boolean hasCaller, long deadlineNanos, Rosters rosters) {
+        return headFrom(floor.leastState(minHeight), deadlineNanos)
+                .thenCompose(head -> rosters.named(head, deadlineNanos))
+                .thenApply(head -> {
+                    var commit = head.anchor.commit();
+                    if (hasCaller) floor.give(commit.height());
+                    var summary = head.proof.summary();
+                    long votedDay = head.proof.state().votedDay();
+                    return new LedgerFacts(
+                            commit.height(), commit.timeMillis(), summary.supply(), summary.day(), votedDay);
+                });
     }
 
     /// An outcome never changes, so the index answers for it. "Unused" and "pending" need a certified head with no
@@ -252,6 +258,19 @@ public final class Reads implements Guests.Lookups {
         for (int i = 0; i < ids.size(); i++) used.set(i, tenure.knows(ids.get(i)));
         // An index that has just failed knows nothing.
         return whileLive(() -> tenure.trustsIndex() ? completedFuture(used) : later("the index is being repaired"));
+    }
+
+    public CompletableFuture<Long> expiryOf(Operation.Hold hold, long minHeight, long deadlineNanos) {
+        return queries.ask(
+                new Question.OpenHold(hold.from().bank(), hold.id(), minHeight),
+                queries.routeFor(minHeight, 1),
+                deadlineNanos,
+                (finding, anchor) -> finding instanceof Finding.OpenHold(var proof)
+                                && anchor.commit().height() >= minHeight
+                                && proof.isIn(anchor.commit())
+                                && proof.isOf(hold)
+                        ? proof.hold().expiresMs()
+                        : null);
     }
 
     public CompletableFuture<Integer> blockVersion(long height, long deadlineNanos) {

@@ -150,6 +150,13 @@ public final class Rosters {
                 .thenApply(_ -> page);
     }
 
+    /// Likewise for every bank of a state.
+    CompletableFuture<Reads.Head> named(Reads.Head head, long deadlineNanos) {
+        int banks = head.proof().summary().bankNames().leaves();
+        return once(current.hasBank(banks - 1), head.anchor().commit().height(), deadlineNanos)
+                .thenApply(_ -> head);
+    }
+
     /// Returns the receipt once the roster has the names that its file needs.
     public CompletableFuture<Receipt> named(Receipt receipt, long deadlineNanos) {
         int banks = receipt.proof().batch().summary().bankNames().leaves();

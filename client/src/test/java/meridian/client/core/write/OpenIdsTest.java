@@ -39,7 +39,7 @@ class OpenIdsTest {
             int id = random.nextInt(IDS);
             if (model.containsKey(id)) continue;
             byte[] packed =
-                    new OperationsBuilder(0).transfer(id / 40, id % 40, 1, 2, 3).packed();
+                    new OperationsBuilder(0).transfer(id / 40, id % 40, 1, 2, 3).bytes();
             var cursor = new OperationCursor(0, packed);
             cursor.next();
             int slot = parcel.append(packed, cursor);

@@ -2,6 +2,7 @@ package meridian.replica.ledger.rules;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
@@ -9,6 +10,8 @@ import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.Effects;
+import meridian.protocol.proof.HoldProof;
+import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
@@ -53,6 +56,10 @@ final class Holds {
 
     int count() {
         return open.size();
+    }
+
+    Optional<HoldProof> prove(int payerBank, UUID id, StateSummary summary) {
+        return open.prove(keyOfBank(payerBank, id), (record, path) -> new HoldProof(record, path, summary));
     }
 
     int count(int bank) {
@@ -145,7 +152,11 @@ final class Holds {
     }
 
     private static ExpiringTable.Key keyOf(long fromKey, UUID id) {
+        return keyOfBank(AccountId.bankOf(fromKey), id);
+    }
+
+    private static ExpiringTable.Key keyOfBank(int payerBank, UUID id) {
         var name = new Hash(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0, 0);
-        return new ExpiringTable.Key(AccountId.bankOf(fromKey), name);
+        return new ExpiringTable.Key(payerBank, name);
     }
 }

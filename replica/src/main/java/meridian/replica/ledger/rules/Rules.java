@@ -4,6 +4,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.genesis.NewForms;
@@ -15,6 +17,7 @@ import meridian.protocol.proof.AccountProof;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.Effects;
 import meridian.protocol.proof.FeedEntries;
+import meridian.protocol.proof.HoldProof;
 import meridian.protocol.proof.Outcomes;
 import meridian.protocol.proof.StateSummary;
 import meridian.protocol.roster.Parameter;
@@ -170,6 +173,11 @@ public final class Rules {
     /// Proves from the settled trees, to which the values and the summary must belong.
     public AccountProof prove(AccountId account, Values settled, StateSummary summary) {
         return accounts.prove(account, settled.held(), summary);
+    }
+
+    /// Likewise.
+    public Optional<HoldProof> proveHold(int payerBank, UUID id, StateSummary summary) {
+        return holds.prove(payerBank, id, summary);
     }
 
     private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Law law) {

@@ -5,11 +5,15 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.TreePath;
+import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +78,15 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
     public @Nullable E get(Key key) {
         Placed<E> placed = byKey.get(key);
         return placed == null ? null : placed.entry();
+    }
+
+    /// Gives an entry's record and its path in the settled tree, if that has the entry just as it is now.
+    public <P> Optional<P> prove(Key key, BiFunction<Bytes, TreePath, P> proof) {
+        Placed<E> placed = byKey.get(key);
+        if (placed == null || placed.record() >= tree.settledSize()) return Optional.empty();
+        byte[] settled = tree.settledCopyOf(placed.record());
+        if (!Arrays.equals(settled, tree.copyOf(placed.record()))) return Optional.empty();
+        return Optional.of(proof.apply(new Bytes(settled), tree.path(placed.record())));
     }
 
     public Reference referenceOf(Key key) {

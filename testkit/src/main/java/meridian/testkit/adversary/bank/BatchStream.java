@@ -75,7 +75,7 @@ final class BatchStream {
             long number = 1 + dice.nextLong(ACCOUNTS);
             operations.transfer(dice.nextLong(), dice.nextLong(), number, AccountId.key(bank, number), 1);
         }
-        var batch = Batch.after(signed, domain, key, bank, operations.packed(), transfersPerBatch);
+        var batch = Batch.after(signed, domain, key, bank, operations.bytes(), transfersPerBatch);
         signed = requireNonNull(signed.after(batch));
         waiting.put(signed.sequence(), batch);
         waitingBytes += batch.sizeBytes();

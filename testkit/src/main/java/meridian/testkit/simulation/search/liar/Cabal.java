@@ -60,7 +60,7 @@ public final class Cabal {
         for (int i = 0; i < count; i++) operations.transfer(1, i, 1, 2, 1);
         ChainHead head = consortium.chain().headOf(bank.index());
         for (int left = 1 + dice.nextInt(3); left > 0; left--) {
-            var batch = Batch.after(head, consortium.domain(), gateway.key(), bank.index(), operations.packed(), count);
+            var batch = Batch.after(head, consortium.domain(), gateway.key(), bank.index(), operations.bytes(), count);
             ownBatches.add(batch);
             notebook.stock(batch);
             head = requireNonNull(head.after(batch));
