@@ -3,7 +3,6 @@ package meridian.testkit.simulation;
 import static meridian.testkit.invariant.Promise.GATED;
 
 import java.util.List;
-import meridian.protocol.genesis.NewForms;
 import meridian.replica.port.Disk;
 import meridian.testkit.simulation.machine.SimProcess;
 
@@ -13,20 +12,20 @@ import meridian.testkit.simulation.machine.SimProcess;
 ///
 /// @param isEarlier whether the process is of the earlier release
 /// @param marking runs before this release marks the folder
-record Release(Disk data, SimProcess process, boolean isEarlier, Runnable marking) implements Disk {
-    static final String TOO_OLD = "the ledger needs version " + NewForms.RULES + " of the rules";
+record Release(Disk data, SimProcess process, Switch next, boolean isEarlier, Runnable marking) implements Disk {
+    static final String TOO_OLD = "the ledger needs a later version of the rules";
 
     Release {
-        GATED.require(!(isEarlier && isMarked(data)), () -> "the earlier release was started on a marked folder");
+        GATED.require(!(isEarlier && isMarked(data, next)), () -> "the earlier release was started on a marked folder");
     }
 
-    static boolean isMarked(Disk data) {
-        return data.list().contains(NewForms.FOLDER_MARK);
+    static boolean isMarked(Disk data, Switch next) {
+        return data.list().contains(next.folderMark);
     }
 
     @Override
     public File open(String name) {
-        if (name.equals(NewForms.FOLDER_MARK)) {
+        if (name.equals(next.folderMark)) {
             marking.run();
             if (isEarlier) {
                 process.stop(TOO_OLD);

@@ -65,6 +65,7 @@ public final class SimNode extends Host {
     private @Nullable Supplier<? extends Adversary> adversary;
     private boolean hasOpeningBalances = true;
     private boolean mayBeFenced;
+    private Switch nextSwitch = Switch.FOURTH;
     private boolean isOfEarlierRelease;
     private @Nullable MembershipState membership;
     private long signedRestart = Abstention.NONE;
@@ -170,13 +171,19 @@ public final class SimNode extends Host {
         if (isUp()) restart();
     }
 
+    /// Gives it the release that this switch shuts out.
+    public void beginBefore(Switch next) {
+        nextSwitch = next;
+        changeRelease(true);
+    }
+
     public boolean isOfEarlierRelease() {
         return isOfEarlierRelease;
     }
 
     /// Whether its folder keeps the earlier release out.
     public boolean hasMarkedFolder() {
-        return Release.isMarked(volume.disk());
+        return Release.isMarked(volume.disk(), nextSwitch);
     }
 
     /// Kills it and leaves it an empty disk.
@@ -294,7 +301,7 @@ public final class SimNode extends Host {
         var platform = seams.wrap(new SimPlatform(
                 life,
                 network,
-                new Release(volume.diskOf(life), life, isOfEarlierRelease, this::requireSwitchIsDue),
+                new Release(volume.diskOf(life), life, nextSwitch, isOfEarlierRelease, this::requireSwitchIsDue),
                 objectStoreOf(life),
                 machine.dice().fork()));
         SignatureScheme scheme =
@@ -394,7 +401,7 @@ public final class SimNode extends Host {
     /// It is about to mark its folder, after which it cannot go back.
     private void requireSwitchIsDue() {
         GATED.require(
-                world.checker().chain().membership().hasNewForms()
+                nextSwitch.isIn(world.checker().chain().membership())
                         || (membership != null && membership.switchesAt(height + 1)),
                 () -> name() + " marks its folder at height " + height + ", before the switch");
     }

@@ -4,6 +4,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.Switch;
 import meridian.testkit.simulation.search.fork.ForkRun;
 
 /// The stories that a seed tells, each on a consortium of its own.
@@ -16,7 +17,8 @@ public enum Plot {
     FORKS,
     UPGRADE,
     SEATS,
-    PARTICIPANTS;
+    PARTICIPANTS,
+    SWITCH;
 
     /// Runs a seed to its end.
     ///
@@ -47,8 +49,8 @@ public enum Plot {
                                 Counts.Measure.FINGERPRINT,
                                         run.consortium().network().fingerprint())));
             }
-            case UPGRADE -> {
-                var run = new UpgradeRun(seed);
+            case UPGRADE, SWITCH -> {
+                var run = new UpgradeRun(seed, this == UPGRADE ? Switch.THIRD : Switch.FOURTH);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case SEATS -> {

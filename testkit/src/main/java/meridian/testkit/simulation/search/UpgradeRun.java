@@ -17,7 +17,7 @@ import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.AgentView;
-import meridian.protocol.genesis.NewForms;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Finding;
@@ -35,6 +35,7 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.Switch;
 import meridian.testkit.simulation.Traffic;
 import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.machine.Machine;
@@ -45,15 +46,17 @@ import meridian.testkit.simulation.search.Counts.Measure;
 final class UpgradeRun {
     private static final int AGENTS = 12;
 
+    private final Switch next;
     private final Dice dice;
     private final Consortium consortium;
     private final Traffic traffic;
     private final Stage stage;
     private final Map<Measure, Long> counts = new EnumMap<>(Measure.class);
 
-    UpgradeRun(long seed) {
+    UpgradeRun(long seed, Switch next) {
+        this.next = next;
         dice = new Dice(seed ^ 0x4F04L << 40).fork();
-        consortium = Setups.draw(seed, dice, dice.chance(0.25) ? 1 : 2, 0, false);
+        consortium = Setups.draw(seed, dice, next.rules - (dice.chance(0.25) ? 2 : 1), 0, false);
         traffic = new Traffic(consortium, Traffic.Mix.EVERYTHING);
         stage = new Stage(consortium, dice, traffic);
     }
@@ -63,11 +66,11 @@ final class UpgradeRun {
     }
 
     Counts play() {
-        consortium.nodes().forEach(node -> node.changeRelease(true));
+        consortium.nodes().forEach(node -> node.beginBefore(next));
         consortium
                 .network()
                 .tap((machine, message) -> GATED.require(
-                        state().hasNewForms()
+                        next.isIn(state())
                                 || !isNewForm(message)
                                 || !consortium.checker().trusts(machine),
                         () -> machine + " sent " + message + " before the switch"));
@@ -80,7 +83,7 @@ final class UpgradeRun {
         var recovery = new Recovery(stage);
         recovery.withBareQuorum();
         recovery.withEveryone();
-        if (state().hasNewForms()) count(Measure.SWITCHES_UNDER_FAULTS);
+        if (next.isIn(state())) count(Measure.SWITCHES_UNDER_FAULTS);
         finishSwitch();
         traffic.stop();
         consortium.within(Duration.ofSeconds(30)).awaitAnswers(traffic.pending());
@@ -90,10 +93,11 @@ final class UpgradeRun {
     }
 
     private void strike() {
-        // The earlier release cannot read a list of agents, and so orders none.
+        // Release 3.0.0 cannot read a list of agents, and so orders none.
         consortium
                 .network()
-                .drop(sent -> sent.message() instanceof ConsensusMessage.OfferAct(var act)
+                .drop(sent -> next == Switch.THIRD
+                        && sent.message() instanceof ConsensusMessage.OfferAct(var act)
                         && registersAgents(act)
                         && consortium.nodes().stream().anyMatch(node -> sent.isTo(node) && node.isOfEarlierRelease()));
         List<Fault> kinds = dice.some((int) dice.scale(1, 12), List.of(Fault.values()));
@@ -109,7 +113,7 @@ final class UpgradeRun {
         consortium.runFor(dice.millis(500, 3000));
         stage.repeat(() -> dice.millis(100, 1500), () -> {
             boolean callsOff = dice.chance(0.2);
-            propose(callsOff ? 2 : NewForms.RULES, dice.scale(2, 60));
+            propose(callsOff ? next.rules - 1 : next.rules, dice.scale(2, 60));
         });
         consortium.runFor(dice.millis(2000, 5000));
     }
@@ -125,7 +129,7 @@ final class UpgradeRun {
     }
 
     private void propose(int rules, long blocks) {
-        if (!state().hasNewForms())
+        if (!next.isIn(state()))
             Governance.propose(
                     stage, new Change.SwitchRules(rules, consortium.chain().height() + blocks));
     }
@@ -145,18 +149,18 @@ final class UpgradeRun {
 
     private void finishSwitch() {
         var deadline = consortium.within(Duration.ofSeconds(30));
-        while (!state().hasNewForms()) {
-            if (state().rules().version() < NewForms.RULES) propose(NewForms.RULES, 30);
+        while (!next.isIn(state())) {
+            if (state().rules().version() < next.rules) propose(next.rules, 30);
             long height = consortium.height();
             deadline.await("the switch", () -> consortium.height() > height + 5);
         }
         AgentRecords agents = requireNonNull(state().agents());
-        if (consortium.chain().blockAt(agents.cutOver().height()).header().acts().stream()
+        if (consortium.chain().blockAt(agents.cutOver().latestHeight()).header().acts().stream()
                 .anyMatch(UpgradeRun::registersAgents)) count(Measure.AGENTS_WITH_THE_SWITCH);
         for (SimGateway gateway : gateways()) {
             deadline.await(gateway + " to know the register", () -> {
                 AgentView view = gateway.core().agents();
-                return view.cutOver() != null
+                return next.partOf(view.cutOver()) != null
                         && view.register()
                                 .equals(requireNonNull(state().agents()).register());
             });
@@ -179,17 +183,25 @@ final class UpgradeRun {
                 List<AgentEntry> held = view.register().entries();
                 List<AgentEntry> all = requireNonNull(agents).register().entries();
                 CERTIFIED_IS_TRUE.require(
-                        agents.cutOver().equals(view.cutOver()) && held.equals(all.subList(0, held.size())),
+                        isKnownOf(agents.cutOver(), view) && held.equals(all.subList(0, held.size())),
                         () -> gateway + " holds agents that the ledger does not");
             }
         }
-        if (agents == null) return;
+        CutOver begun = next.partOf(agents == null ? null : agents.cutOver());
+        if (begun == null) return;
         for (SimNode node : consortium.nodes()) {
             GATED.require(
-                    node.hasMarkedFolder()
-                            || newestSnapshot(node) < agents.cutOver().height(),
+                    node.hasMarkedFolder() || newestSnapshot(node) < begun.height(),
                     () -> node + " has stored a state with the new forms, and no mark");
         }
+    }
+
+    /// A view that lacks the second switch must be from before it.
+    private static boolean isKnownOf(CutOver real, AgentView view) {
+        CutOver fourth = real.fourth();
+        if (fourth == null || view.fourth() != null) return real.equals(view.cutOver());
+        return real.equals(requireNonNull(view.cutOver()).withFourth(fourth))
+                && view.timeMillis() <= fourth.timeMillis();
     }
 
     private static long newestSnapshot(SimNode node) {
@@ -201,12 +213,27 @@ final class UpgradeRun {
     }
 
     private boolean isNewForm(Message message) {
+        if (message instanceof FollowMessage.Manifest head) return hasNewForms(head.content());
+        return next == Switch.THIRD ? isOfThirdRules(message) : isOfFourthRules(message);
+    }
+
+    private static boolean isOfFourthRules(Message message) {
+        return switch (message) {
+            case ClientMessage.Query query -> query.question() instanceof Question.OperationAt;
+            case ClientMessage.Reply reply ->
+                reply.finding() instanceof Finding.OperationAt
+                        || (reply.finding() instanceof Finding.Agents agents
+                                && agents.cutOver().fourth() != null);
+            default -> false;
+        };
+    }
+
+    private static boolean isOfThirdRules(Message message) {
         return switch (message) {
             case ClientMessage.Query query ->
                 query.question() instanceof Question.Agents || query.question() instanceof Question.RosterChanges;
             case ClientMessage.Reply reply ->
                 reply.finding() instanceof Finding.Agents || reply.finding() instanceof Finding.RosterChanges;
-            case FollowMessage.Manifest head -> hasNewForms(head.content());
             case ConsensusMessage.HoldingChanges _,
                     ConsensusMessage.Urge _,
                     ClientMessage.OwnAct _,
@@ -217,9 +244,8 @@ final class UpgradeRun {
 
     private boolean hasNewForms(Bytes manifest) {
         try {
-            return Reader.decode(manifest.array(), in -> Manifest.read(in, consortium.domain()))
-                    .membership()
-                    .hasNewForms();
+            return next.isIn(Reader.decode(manifest.array(), in -> Manifest.read(in, consortium.domain()))
+                    .membership());
         } catch (MalformedException _) {
             return false;
         }
