@@ -10,6 +10,7 @@ import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -95,6 +96,23 @@ class HttpServerTest {
         try (var socket = connect()) {
             socket.getOutputStream().write(requests.getBytes(UTF_8));
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+
+    @Test
+    void aCallerThatHasClosedItsSideGetsAnswersThatAreLargerThanTheBuffers() throws Exception {
+        try (var socket = connect()) {
+            String large = "GET /stream HTTP/1.1\r\n" + HEADERS + "\r\n";
+            socket.getOutputStream()
+                    .write(("POST /slow HTTP/1.1\r\n" + HEADERS + "\r\n" + large.repeat(2)).getBytes(UTF_8));
+            socket.shutdownOutput();
+            slowStarted.join();
+            // The server sees the end of the input, and then fills the buffers.
+            Thread.sleep(300);
+            slow.complete(Response.text(200, "text/plain", "first"));
+            Thread.sleep(300);
+
+            assertTrue(socket.getInputStream().transferTo(OutputStream.nullOutputStream()) > 2 * 3_000_000);
         }
     }
 
