@@ -8,17 +8,23 @@ final class Door {
     /// What a request costs beside its body, as so many more bytes of that.
     private static final long HEAD_BYTES = 256;
 
+    /// In place of a length. Such a body is taken to be like the last, since one that is refused never shows its own.
+    static final int CHUNKED = -1;
+
     /// One write that was let in.
     final class Pass {
         private final Backlog.Entry unread;
         private final Backlog.@Nullable Entry unanswered;
+        private final boolean mayFlood;
         private final long enteredNanos;
         private long bytes;
         private boolean isHeld;
+        private boolean isChunked;
 
         private Pass(Work write, long bytes, boolean isHeld, long now) {
             unread = Door.this.unread.enter(bytes);
             unanswered = write == Work.WRITE ? Door.this.unanswered.enter(bytes) : null;
+            mayFlood = joinsTheUnanswered(write);
             enteredNanos = now;
             this.bytes = bytes;
             this.isHeld = isHeld;
@@ -38,6 +44,9 @@ final class Door {
 
         /// See [Backlog.Entry#waits].
         void waits(long bodyBytes, long now) {
+            if (isChunked) lastChunkedBytes = Math.max(RequestReader.READ_BYTES, bodyBytes);
+            long unannounced = HEAD_BYTES + bodyBytes - bytes;
+            if (mayFlood && unannounced > 0) flood.grew(unannounced, !isHeld, now);
             bytes = HEAD_BYTES + bodyBytes;
             unread.waits(bytes, now);
             if (unanswered != null) unanswered.waits(bytes, now);
@@ -67,6 +76,7 @@ final class Door {
     private final Backlog unread;
     private final Backlog unanswered;
     private final Flood flood;
+    private volatile long lastChunkedBytes = RequestReader.READ_BYTES;
 
     Door(Neighbours neighbours, long now) {
         flood = new Flood(neighbours.join(now), now);
@@ -80,11 +90,17 @@ final class Door {
 
     /// @throws HttpError if the write would wait too long
     Pass enter(Work write, long announcedBytes, long now) {
-        boolean joinsTheUnanswered = write == Work.WRITE || write == Work.WRITE_IN_TURN;
-        long bytes = HEAD_BYTES + announcedBytes;
+        boolean joinsTheUnanswered = joinsTheUnanswered(write);
+        long bytes = HEAD_BYTES + (announcedBytes == CHUNKED ? lastChunkedBytes : announcedBytes);
         if (joinsTheUnanswered) flood.offered(bytes, now);
         if ((joinsTheUnanswered && refusesWrites(now)) || unread.refuses(now))
             throw Exchange.overloaded("earlier writes are more than can be served soon");
-        return new Pass(write, bytes, joinsTheUnanswered && flood.admit(bytes, now) > 0, now);
+        var pass = new Pass(write, bytes, joinsTheUnanswered && flood.admit(bytes, now) > 0, now);
+        pass.isChunked = announcedBytes == CHUNKED;
+        return pass;
+    }
+
+    private static boolean joinsTheUnanswered(Work write) {
+        return write == Work.WRITE || write == Work.WRITE_IN_TURN;
     }
 }

@@ -47,6 +47,12 @@ final class Flood {
         untilNanos = now + Math.min(aheadNanos, memoryNanos);
     }
 
+    /// Counts what a chunked body has brought beyond its head's word. If it has been admitted, later writes pay.
+    synchronized void grew(long bytes, boolean isAdmitted, long now) {
+        offered(bytes, now);
+        if (isAdmitted && isOn(now) && place.mustGiveWay(now)) bearable.take(bytes, now);
+    }
+
     /// Zero if a write may start, and otherwise how soon to ask again.
     ///
     /// @throws HttpError if it may not, and the flood is certain

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /// Finds the pace at which a [Flood] hardly slows a server's other parties. It goes by their small writes, whose waits
-/// are not of their own making. Any thread may call it.
+/// are not of their own making, or by the large ones of a party that has no others. Any thread may call it.
 final class Neighbours {
     /// About 40,000 transfers. Each flood starts here, since a pace that is too high shows only after the harm.
     static final long LEAST_BYTES_PER_SECOND = 4 << 20;
 
     static final long SMALL_BYTES = 16 << 10;
 
-    /// A party that has had no small write answered for this long is not given way to.
+    /// A party that has had no write answered for this long is not given way to.
     static final long PRESENCE_NANOS = 5_000_000_000L;
 
     /// A write is late if it waits longer than all but this part of its party's do in calm times.
@@ -21,6 +21,11 @@ final class Neighbours {
     private static final double LEARNING_STEP = 0.1;
     private static final long ROUND_NANOS = 200_000_000;
     private static final int ROUND_WRITES = 20;
+
+    /// Beside a rare payer a round ends after this long, and then counts as several.
+    private static final long LONG_ROUND_NANOS = 2_000_000_000;
+
+    private static final int STEPS_OF_A_LONG_ROUND = 4;
     private static final double FASTER = 1.1;
     private static final double SLOWER = 0.8;
 
@@ -30,19 +35,31 @@ final class Neighbours {
     /// One party's. Its calls must not overlap.
     final class Place {
         private volatile long answeredNanos;
-        private double lateNanos;
+        private final Usual small = new Usual();
+        private final Usual large = new Usual();
+        private long smallNanos;
 
         private Place(long now) {
-            answeredNanos = now - PRESENCE_NANOS;
+            answeredNanos = smallNanos = now - PRESENCE_NANOS;
         }
 
         void answered(long bytes, long waitedNanos, long now) {
-            if (bytes > SMALL_BYTES) return;
             answeredNanos = now;
-            if (lateNanos == 0) lateNanos = Math.max(1, waitedNanos);
-            boolean isLate = waitedNanos > lateNanos;
-            if (now - floodedNanos < AFTERMATH_NANOS) count(isLate, now);
-            else lateNanos *= 1 + LEARNING_STEP * ((isLate ? 1 : 0) - LATE_WHEN_CALM);
+            if (bytes <= SMALL_BYTES) smallNanos = now;
+            else if (now - smallNanos < PRESENCE_NANOS) return;
+            (bytes <= SMALL_BYTES ? small : large).judge(waitedNanos, now);
+        }
+
+        /// The usual wait of one size of write.
+        private final class Usual {
+            private double lateNanos;
+
+            void judge(long waitedNanos, long now) {
+                if (lateNanos == 0) lateNanos = Math.max(1, waitedNanos);
+                boolean isLate = waitedNanos > lateNanos;
+                if (now - floodedNanos < AFTERMATH_NANOS) count(isLate, now);
+                else lateNanos *= 1 + LEARNING_STEP * ((isLate ? 1 : 0) - LATE_WHEN_CALM);
+            }
         }
 
         /// For a party that floods: whether another is paying.
@@ -85,8 +102,10 @@ final class Neighbours {
     private synchronized void count(boolean isLate, long now) {
         writes++;
         if (isLate) lateWrites++;
-        if (writes < ROUND_WRITES || now - roundNanos < ROUND_NANOS) return;
-        beginRound((long) (bytesPerSecond * (lateWrites > LATE_BESIDE_A_FLOOD * writes ? SLOWER : FASTER)), now);
+        boolean isFew = writes < ROUND_WRITES;
+        if (now - roundNanos < (isFew ? LONG_ROUND_NANOS : ROUND_NANOS)) return;
+        double step = lateWrites > LATE_BESIDE_A_FLOOD * writes ? SLOWER : FASTER;
+        beginRound((long) (bytesPerSecond * Math.pow(step, isFew ? STEPS_OF_A_LONG_ROUND : 1)), now);
     }
 
     private void beginRound(long pace, long now) {

@@ -21,6 +21,9 @@ class FloodTest {
     private final Random random = new Random(1);
     private final List<Door.Pass> held = new ArrayList<>();
     private long now = 1000 * MILLISECOND;
+    private int announcedBytes = ARRAY_BYTES;
+    private int neighboursBytes = 500;
+    private int payingEveryMillis = 20;
     private int served;
     private int refused;
     private double servedPerSecond;
@@ -87,6 +90,35 @@ class FloodTest {
         assertEquals(300, early + served);
     }
 
+    @Test
+    void aFloodOfBodiesThatAnnounceNoLengthIsHeldToo() {
+        announcedBytes = Door.CHUNKED;
+        assertHeld();
+    }
+
+    @Test
+    void aNeighbourWhoseWritesAreAllLargeIsGivenWayTo() {
+        neighboursBytes = ARRAY_BYTES;
+        assertHeld();
+    }
+
+    @Test
+    void besideARarePayerThatIsNotSlowedThePaceSoonRises() {
+        slowing = _ -> 1;
+        run(2000, 0, quiet);
+        payingEveryMillis = 4000;
+        run(60_000, 1000, quiet);
+        run(4000, 1000, quiet);
+        assertTrue(served > 4 * 4 * LEAST_ARRAYS, served + " were let in");
+    }
+
+    private void assertHeld() {
+        run(2000, 0, quiet);
+        run(2000, 1000, quiet);
+        run(5000, 1000, quiet);
+        assertEquals(5 * LEAST_ARRAYS, served, 10);
+    }
+
     /// Offers arrays at the loud door, and 50 small writes a second at `paying`.
     private void run(int millis, int arraysPerSecond, Door paying) {
         served = refused = 0;
@@ -95,15 +127,16 @@ class FloodTest {
             servedPerSecond *= 0.99;
             for (; offered < (at + 1) * arraysPerSecond / 1000; offered++) offer();
             held.removeIf(this::hasEnded);
-            if (at % 20 != 0) continue;
+            if (at % payingEveryMillis != 0) continue;
             double waited = (5 + 3 * random.nextDouble()) * MILLISECOND * slowing.applyAsDouble(servedPerSecond);
-            finish(paying.enter(Work.WRITE, 500, paying.equals(loud) ? now : now - (long) waited));
+            finish(paying.enter(Work.WRITE, neighboursBytes, paying.equals(loud) ? now : now - (long) waited));
         }
     }
 
     private void offer() {
         try {
-            held.add(loud.enter(Work.WRITE, ARRAY_BYTES, now));
+            held.add(loud.enter(Work.WRITE, announcedBytes, now));
+            if (announcedBytes < ARRAY_BYTES) held.getLast().waits(ARRAY_BYTES, now);
         } catch (HttpError _) {
             refused++;
         }
