@@ -9,6 +9,7 @@ import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Approval;
@@ -27,6 +28,13 @@ final class GovernanceRules {
     private static final int FEWEST_OWN_ACTS_A_DAY = 8;
     private static final int MOST_OWN_ACTS_A_DAY = 64;
 
+    /// What a participant may do once all of them have filled their room: enough to replace two keys. It comes back too
+    /// slowly for more than these to be remembered at a time.
+    private static final int ASSURED_ACTS = 4;
+
+    private static final long ASSURED_REFILL_TICKS = 2 * Proposal.MAX_LIFE_OF_OWN_ACT.toMillis();
+
+    private static final String ASSURED_OF = "late acts of ";
     private static final String BURST_OF = "acts of ";
     private static final String RATION_OF = "daily acts of ";
     private static final String OWN_NAMES_MARK = "own names";
@@ -35,18 +43,17 @@ final class GovernanceRules {
 
     static Enactment.Deed govern(Draft draft, Act.Governance act, int headerVersion) {
         Proposal proposal = act.proposal();
-        String id = proposal.hash().toString();
-        require(!draft.executed.has(id), "the proposal has already taken effect");
+        require(!isAmong(draft.executed, proposal), "the proposal has already taken effect");
         require(proposal.expiresMillis() >= draft.now.timeMillis(), "the proposal has expired");
         Duration maxLife = authorise(draft, act);
         require(
                 proposal.expiresMillis() - draft.now.timeMillis() <= maxLife.toMillis(),
                 "the proposal must expire within " + maxLife.toHours() + " hours");
+        String id = draft.hasVersion4()
+                ? shortIdOf(proposal.hash())
+                : proposal.hash().toString();
         draft.executed = draft.executed.with(id, proposal.expiresMillis(), draft.now.timeMillis());
-        if (draft.hasVersion2()) {
-            int room = roomFor(act, draft.roster);
-            require(draft.executed.byName().size() <= room, "too many proposals have yet to expire: try again later");
-        }
+        if (draft.hasVersion2()) requireRoom(draft, act);
         if (proposal.change() instanceof Change.OfDescription described) checkNames(draft, described, headerVersion);
         Roster before = draft.roster;
         draft.roster = changed(draft, proposal.change());
@@ -55,6 +62,16 @@ final class GovernanceRules {
             SwapRules.rescaleAllowances(draft, before.parameters());
         }
         return new Enactment.Governed(proposal, act.approvals().size());
+    }
+
+    static boolean isAmong(Deadlines executed, Proposal proposal) {
+        Hash hash = proposal.hash();
+        return executed.has(hash.toString()) || executed.has(shortIdOf(hash));
+    }
+
+    /// Half of the hash, so that the participants' assured acts make the largest state no larger.
+    private static String shortIdOf(Hash proposal) {
+        return proposal.toString().substring(0, Hash.BYTES);
     }
 
     /// Earlier releases made no such check, and their blocks must replay as they ran. But none of those comes after a
@@ -67,9 +84,19 @@ final class GovernanceRules {
 
     /// A full allowance and a day's refill make two days' ration. Participants may fill half of that, which leaves 64
     /// governors all of theirs. The room above it is the consortium's.
-    private static int roomFor(Act.Governance act, Roster roster) {
-        if (!isOwn(act)) return MembershipRecords.MAX_EXECUTED;
-        return roster.requireBank(act.approvals().getFirst().bank()).governs() ? 2 * OWN_ACTS_A_DAY : OWN_ACTS_A_DAY;
+    /// From version 4 on, each participant has a little room of its own as well.
+    private static void requireRoom(Draft draft, Act.Governance act) {
+        Roster roster = draft.roster;
+        int held = draft.executed.byName().size();
+        String first = act.approvals().getFirst().bank();
+        int room = isOwn(act) ? 2 * OWN_ACTS_A_DAY : MembershipRecords.MAX_EXECUTED;
+        if (draft.hasVersion4())
+            room += ASSURED_ACTS * (roster.banks().size() - roster.governors().size());
+        if (isOwn(act) && !roster.requireBank(first).governs() && held > OWN_ACTS_A_DAY) {
+            if (draft.hasVersion4()) draft.spend(ASSURED_OF + first, ASSURED_ACTS, ASSURED_REFILL_TICKS);
+            else room = OWN_ACTS_A_DAY;
+        }
+        require(held <= room, "too many proposals have yet to expire: try again later");
     }
 
     private static boolean isOwn(Act.Governance act) {
@@ -124,8 +151,10 @@ final class GovernanceRules {
             case Change.ReadmitBank(var bank) -> {
                 // Whoever had its old keys may have used these up.
                 if (NewForms.holdUnder(draft.rules.at(draft.now.height())))
-                    draft.allowances =
-                            draft.allowances.without(BURST_OF + bank.name()).without(RATION_OF + bank.name());
+                    draft.allowances = draft.allowances
+                            .without(BURST_OF + bank.name())
+                            .without(RATION_OF + bank.name())
+                            .without(ASSURED_OF + bank.name());
                 yield AdmissionRules.readmitted(draft, bank);
             }
             case Change.SuspendBank(var name, var suspended) -> suspended(draft, roster.requireBank(name), suspended);

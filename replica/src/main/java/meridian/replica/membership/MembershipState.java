@@ -228,7 +228,7 @@ public final class MembershipState implements Writable {
 
     /// Whether this proposal has taken effect, as far as that is remembered: until it expires.
     boolean hasExecuted(Proposal proposal) {
-        return records.executed().has(proposal.hash().toString());
+        return GovernanceRules.isAmong(records.executed(), proposal);
     }
 
     public Roster roster() {

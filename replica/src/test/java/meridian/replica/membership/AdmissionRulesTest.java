@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
@@ -98,6 +99,26 @@ class AdmissionRulesTest {
         c.enact(c.alone("P0", new Change.RevokeKey("P0", bank.gatewayKeys().getFirst())));
 
         assertEquals(List.of(), c.roster().requireBank("P0").gatewayKeys());
+    }
+
+    @Test
+    void aParticipantCanReplaceItsKeysThoughTheOthersHaveFilledTheirRoom() {
+        c.enact(agreed(new Change.AdmitBanks(banks(1, PARTICIPANT))));
+        var unexpired = new TreeMap<String, Long>();
+        for (int i = 0; i < 16_384; i++) unexpired.put("another's " + i, Long.MAX_VALUE);
+        MembershipRecords old = c.records();
+        c.remembering(new MembershipRecords(
+                old.answerable(), old.allowances(), new Deadlines(unexpired), old.rules(), old.enactments()));
+        var revocation = c.alone(
+                "P0",
+                new Change.RevokeKey(
+                        "P0", c.roster().requireBank("P0").paymentKeys().getFirst()));
+
+        c.enact(revocation);
+        c.assertRefused("already taken effect", revocation);
+        for (int i = 0; i < 3; i++) c.enact(newTreasuryKey());
+
+        c.assertRefused("too many late acts", newTreasuryKey());
     }
 
     @Test
