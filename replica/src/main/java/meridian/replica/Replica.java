@@ -15,6 +15,7 @@ import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.Records;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Direction;
 import meridian.protocol.message.Lane;
@@ -140,6 +141,8 @@ public final class Replica implements Part {
 
     @Override
     public boolean accepts(Peer from, Class<? extends Message> kind) {
+        if (from instanceof Peer.Gateway gateway && kind == ClientMessage.Submit.class)
+            return parts.contains(ordering) && ordering.readsBatchesOf(gateway.bank());
         if (!(from instanceof Peer.Node(String name))) return Direction.GATEWAY_TO_NODE.carries(kind);
         Node sender = follower.status().roster().node(name);
         return (sender != null && sender.isWatcher() ? Direction.WATCHER_TO_NODE : Direction.NODE_TO_NODE)

@@ -9,7 +9,7 @@ import meridian.protocol.message.Message;
 public interface Receiver {
     void receive(Peer from, Message message);
 
-    /// Whether this peer may ever send this kind of message here. If not, it is dropped without being decoded.
+    /// Whether this peer may send this kind of message here. If not, it is dropped without being decoded.
     default boolean accepts(Peer from, Class<? extends Message> kind) {
         return true;
     }

@@ -31,6 +31,10 @@ final class BatchChecks {
     private static final int REMEMBERED_BATCHES = 64 * Limits.WINDOW_BATCHES + 61;
 
     private static final int WASTED_CHECKS_PER_SECOND = 2000;
+
+    /// A batch is hashed as it is read, before anything is known of it. This is about an eighth of a core.
+    private static final int WASTED_OPERATIONS_PER_SECOND = 500_000;
+
     private static final int CHECKS_PER_LOOK = 8;
     private static final Duration CREDIT =
             Duration.ofSeconds(2L * Limits.WINDOW_BATCHES).dividedBy(WASTED_CHECKS_PER_SECOND);
@@ -44,6 +48,9 @@ final class BatchChecks {
         /// get a small share of one core.
         final TokenBucket credit;
 
+        /// The same for the operations that it may have hashed.
+        final TokenBucket hashing;
+
         volatile long mutedUntilNanos;
 
         /// Picks the loop. The sequence would let a bank aim all its batches at one.
@@ -52,6 +59,7 @@ final class BatchChecks {
         Stream(long arrivedNanos) {
             this.arrivedNanos = new AtomicLong(arrivedNanos);
             this.credit = new TokenBucket(WASTED_CHECKS_PER_SECOND, CREDIT, arrivedNanos);
+            this.hashing = new TokenBucket(WASTED_OPERATIONS_PER_SECOND, CREDIT, arrivedNanos);
             this.mutedUntilNanos = arrivedNanos;
         }
 
@@ -79,6 +87,17 @@ final class BatchChecks {
         this.arrivals = arrivals;
         this.unchecked = new Mailbox<Integer>(platform.loop("checks-0"), 2L * Limits.WINDOW_BYTES, MAX_WAIT)
                 .within(Arrivals.ROOM);
+    }
+
+    /// Whether the next batch from this bank's gateways is worth reading.
+    boolean readsBatchesOf(int sender, long nowNanos) {
+        Stream stream = streams.get(sender);
+        return stream == null || stream.hashing.hasTokens(nowNanos);
+    }
+
+    /// Charges a bank for a batch that its gateway has sent, whoever it names.
+    void read(int sender, Batch batch, long nowNanos) {
+        streamOf(sender, nowNanos).hashing.take(batch.count(), nowNanos);
     }
 
     /// The batch's bank is in the roster.
@@ -118,7 +137,9 @@ final class BatchChecks {
     /// The pool has taken a batch that came through [#check], so its check was not wasted.
     void pooled(Batch batch) {
         Stream stream = streams.get(batch.bank());
-        if (stream != null) stream.credit.giveBack(1);
+        if (stream == null) return;
+        stream.credit.giveBack(1);
+        stream.hashing.giveBack(batch.count());
     }
 
     /// Checks any batch on the caller's thread.

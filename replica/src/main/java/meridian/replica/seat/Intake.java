@@ -76,6 +76,7 @@ final class Intake {
 
     void submit(Peer.Gateway from, Batch batch) {
         long arrivedNanos = loop.nanoTime();
+        checks.read(from.bank(), batch, arrivedNanos);
         Roster known = roster;
         if (known == null
                 || batch.bank() != from.bank()

@@ -137,6 +137,11 @@ public final class Ordering implements Part {
         }
     }
 
+    /// Whether the next batch from this bank's gateways is worth reading. Any thread may ask.
+    public boolean readsBatchesOf(int bank) {
+        return checks.readsBatchesOf(bank, loop.nanoTime());
+    }
+
     private void present(Peer.Gateway from, Certificate<Outcome> early) {
         EpochService to = service;
         if (to != null) presentedDesk.offer(from.bank(), early, to.seat(), to::presented);

@@ -5,18 +5,25 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.scenario.Plots.assertServes;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.wire.Reader;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.Traffic;
 import org.junit.jupiter.api.Test;
@@ -63,6 +70,25 @@ class HostileBankTest {
 
         assertEquals(1, consortium.view());
         assertEquals(head, consortium.chain().headOf(rogue.bank()));
+    }
+
+    @Test
+    void largeBatchesThatAreOfNoUseAreSoonDroppedUnhashed() {
+        SimNode member = consortium.leader();
+        Batch large = rogue.sign(
+                new ChainHead(1000, Hash.ZERO, Hash.ZERO),
+                Collections.nCopies(Limits.BATCH_OPERATIONS, new Operation.Cancel(new UUID(0, 1))));
+        IntPredicate isRead = bank -> member.replica().accepts(new Peer.Gateway(bank, 1), ClientMessage.Submit.class);
+
+        for (int sent = 0; sent < 1000 && isRead.test(rogue.bank()); sent++) {
+            rogue.submit(large, List.of(member));
+            consortium.runFor(ofMillis(1));
+        }
+
+        assertFalse(isRead.test(rogue.bank()));
+        assertTrue(isRead.test(0));
+        consortium.runFor(ofMillis(100));
+        assertTrue(isRead.test(rogue.bank()));
     }
 
     private void assertLeavesAFrozenLeaderDespite(List<Batch> batches) {

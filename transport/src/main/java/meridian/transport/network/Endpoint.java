@@ -31,6 +31,17 @@ final class Endpoint {
 
     private static final Map<Peer.Node, Budget.Share> UNSENT_BY_NODE = new ConcurrentHashMap<>();
 
+    /// With what each message is charged, three times the questions that a node answers.
+    private static final long QUESTION_BYTES_PER_SECOND = 32 << 20;
+
+    /// Each costs a signature check. A connection has up to 32 gateways, and refused ones try again every two seconds.
+    static final int JOINS_PER_SECOND = 64;
+
+    static final Duration JOIN_BURST = Duration.ofSeconds(8);
+
+    private record Way(Peer principal, Lane lane) {}
+
+    private final Map<Way, TokenBucket> joins = new ConcurrentHashMap<>();
     private final Queue<Budget.Claim> unsent = new ConcurrentLinkedQueue<>();
     private final Hash ledger;
     private final Peer self;
@@ -41,7 +52,7 @@ final class Endpoint {
             Arrays.stream(Lane.values()).map(_ -> new Traffic()).toList();
     private final Set<Stream> streams = ConcurrentHashMap.newKeySet();
     private final Commons<Peer, Stream> buffers = new Commons<>(SHARED_BUFFER_BYTES, this::evict);
-    private final Map<Peer, TokenBucket> readingRates = new ConcurrentHashMap<>();
+    private final Map<Way, TokenBucket> readingRates = new ConcurrentHashMap<>();
     private final AtomicLong evictions = new AtomicLong();
     private final AtomicLong bytesAwaitingLanes = new AtomicLong();
 
@@ -117,14 +128,25 @@ final class Endpoint {
     }
 
     /// How fast this peer is read on this lane, or null for as fast as it sends. Watchers and gateways have little to
-    /// say on the votes lane, and gateways nothing on the bulk lane, whose threads others wait for.
+    /// say on the votes lane, and gateways nothing on the bulk lane, whose threads others wait for. Even a question
+    /// that is refused costs an answer.
     @Nullable
     TokenBucket readingRate(Peer peer, Lane lane) {
         boolean isPaced =
-                lane == Lane.VOTES ? directory.isOneOfMany(peer) : lane == Lane.BULK && peer instanceof Peer.Gateway;
+                lane == Lane.VOTES ? directory.isOneOfMany(peer) : lane != Lane.DATA && peer instanceof Peer.Gateway;
         if (!isPaced) return null;
+        long perSecond = lane == Lane.QUERIES ? QUESTION_BYTES_PER_SECOND : PACED_BYTES_PER_SECOND;
         return readingRates.computeIfAbsent(
-                peer.principal(), _ -> new TokenBucket(PACED_BYTES_PER_SECOND, PACED_BURST, System.nanoTime()));
+                new Way(peer.principal(), lane), _ -> new TokenBucket(perSecond, PACED_BURST, System.nanoTime()));
+    }
+
+    /// Whether one more gateway may ask to join a connection of this peer. Dialling anew gains it nothing.
+    boolean mayJoin(Peer dialler, Lane lane) {
+        long nowNanos = System.nanoTime();
+        return joins.computeIfAbsent(
+                        new Way(dialler.principal(), lane),
+                        _ -> new TokenBucket(JOINS_PER_SECOND, JOIN_BURST, nowNanos))
+                .tryTake(1, nowNanos);
     }
 
     Budget.Claim claimForFramesTo(Peer.Node node) {

@@ -1,12 +1,14 @@
 package meridian.transport.network;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.wire.Reader;
@@ -16,16 +18,10 @@ import org.jspecify.annotations.Nullable;
 /// frame that was on its way when its stream ended is known for what it is. Confined to the connection's thread, apart
 /// from [#isOnly].
 final class Streams {
-    /// Each costs a signature check. Gateways that are refused try again every two seconds.
-    private static final int JOINS_PER_SECOND = 16;
-
-    private static final Duration JOIN_BURST = Duration.ofSeconds(8);
-
     private final Connection connection;
     private final Stream first;
     private final Supplier<Stream.Owner> owners;
     private final List<Stream> all = new CopyOnWriteArrayList<>();
-    private final TokenBucket joins = new TokenBucket(JOINS_PER_SECOND, JOIN_BURST, System.nanoTime());
     private int newest;
     private int reading;
 
@@ -105,7 +101,9 @@ final class Streams {
     }
 
     private void admit(ByteBuffer payload) throws CertificateException {
-        if (!joins.tryTake(1, System.nanoTime())) throw new Refusal("greedy", "the peer asks for too many streams");
+        Peer dialler = requireNonNull(first.remote()).hello().sender();
+        if (!first.handshake().endpoint().mayJoin(dialler, first.handshake().lane()))
+            throw new Refusal("greedy", "the peer asks for too many streams");
         var in = new Reader(payload);
         Hello hello = Hello.read(in);
         PublicKey key = connection.endorser(in.whole(rest -> rest.bytes(Hello.MAX_BYTES)));

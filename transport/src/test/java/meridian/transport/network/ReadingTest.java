@@ -1,14 +1,18 @@
 package meridian.transport.network;
 
+import static java.util.Objects.requireNonNull;
 import static meridian.transport.network.Sandbox.A;
 import static meridian.transport.network.Sandbox.B;
 import static meridian.transport.network.Sandbox.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
@@ -56,6 +60,19 @@ class ReadingTest {
         gateway.send(B, new ClientMessage.Poll(1));
 
         assertEquals(new ClientMessage.Poll(1), inbox.next().message());
+    }
+
+    @Test
+    void aBanksSessionsShareItsRatesOfQuestionsAndOfJoins() {
+        var endpoint = new Endpoint(
+                Sandbox.LEDGER, B, 0, new TlsIdentity(sandbox.keyOfB), sandbox.threads, new Directory(sandbox.roster));
+
+        assertFalse(LongStream.range(0, 1_000_000)
+                .allMatch(session -> endpoint.mayJoin(new Peer.Gateway(0, session), Lane.VOTES)));
+        assertTrue(endpoint.mayJoin(new Peer.Gateway(1, 1), Lane.VOTES));
+        assertSame(
+                requireNonNull(endpoint.readingRate(new Peer.Gateway(0, 1), Lane.QUERIES)),
+                endpoint.readingRate(new Peer.Gateway(0, 2), Lane.QUERIES));
     }
 
     @Test
