@@ -87,6 +87,9 @@ public final class VerifyMessageCommand implements Subcommand {
         var directory = Directory.forReceipt(genesisFile.resolveSibling(Directory.NAME), genesis.roster(), banks);
         var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
         Payment payment = sealedBy(transfer, transactionsWith(transfer.id(), translator, genesis));
+        if (!transfer.reference().isLongSeal()
+                && Seal.shortNameIn(transfer.reference()).isPresent())
+            Terminal.note("only 144 bits of the seal's hash were compared, since the transfer has no more");
         // The payer's bank made the seal, and could have put it on any transfer.
         Instruction read = payment.instruction();
         Route route = payment.transaction().route();

@@ -21,7 +21,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Answer;
-import meridian.client.Answers;
 import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
@@ -171,27 +170,32 @@ final class Attempt {
     private CompletableFuture<List<Integer>> write(List<Integer> some, @Nullable Turn turn) {
         var rivals = new ArrayList<Rival>();
         var operations = new OperationsBuilder(decider.bank(), 2 * some.size());
+        var positions = new ArrayList<Integer>(some.size());
         var salts = new ArrayList<String>(some.size());
         for (int i : some) {
             var write = (Decision.Write) decisions[i];
             Seal seal = requireNonNullElseGet(offered.get(i), () -> keys.seal(write.content()));
             Set<UUID> known = weighed.getOrDefault(i, Set.of());
             for (UUID id : ids.get(i)) {
-                if (!id.equals(write.id()) && !known.contains(id)) rivals.add(new Rival(salts.size(), id));
+                if (!id.equals(write.id()) && !known.contains(id)) rivals.add(new Rival(operations.count(), id));
             }
             salts.add(seal.salt());
+            positions.add(operations.count());
             operations.addSealed(write.operation(seal, decider.payers()));
+            if (!(write instanceof Decision.Rejection) && !resent.contains(i))
+                decider.pointersTo(write.id(), instructions.get(i)).forEach(operations::add);
         }
-        return ledger.submit(operations.packed(), rivals, turn).thenApply(answers -> {
+        return ledger.submit(operations.packed(), rivals, turn).thenApply(all -> {
+            List<Answer> answers = positions.stream().map(all::get).toList();
             take(some, salts, answers);
             return IntStream.range(0, some.size())
-                    .filter(at -> answers.reason(at).equals(Rival.REASON))
+                    .filter(at -> answers.get(at).reason().equals(Rival.REASON))
                     .mapToObj(some::get)
                     .toList();
         });
     }
 
-    private void take(List<Integer> sent, List<String> salts, Answers answers) {
+    private void take(List<Integer> sent, List<String> salts, List<Answer> answers) {
         for (int position = 0; position < sent.size(); position++) {
             int i = sent.get(position);
             Answer answer = answers.get(position);

@@ -16,7 +16,6 @@ import meridian.gateway.iso.Kinship.Kin;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether a bank pays a transaction, rejects it, repeats an answer or waits. It asks nobody and changes
@@ -97,12 +96,14 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 .toList();
     }
 
-    /// Those that its own transfer uses beside its id.
+    /// Those that paying it uses beside its id.
     List<UUID> idsLeftBy(Instruction sent) {
-        return new Kinship(sent, payers)
-                .names().all().stream()
-                        .map(name -> SealNames.idOf(name, sent.amount()))
-                        .toList();
+        return new Kinship(sent, payers).idsLeft();
+    }
+
+    /// What goes to the ledger with its transfer under this id.
+    public List<Operation> pointersTo(UUID id, Instruction sent) {
+        return new Kinship(sent, payers).pointersTo(id);
     }
 
     /// Under which [EarlierPayments] may have it.

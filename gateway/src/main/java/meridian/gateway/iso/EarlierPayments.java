@@ -15,6 +15,14 @@ import meridian.protocol.proof.FeedEntry;
 /// What a bank paid by message before version 4 of the rules, as its feed shows it. An earlier release may have indexed
 /// those, and so under their ids alone. See [Kinship#inFeed].
 public interface EarlierPayments {
+    /// What gave the id of a payment whose seal has no name.
+    enum Nameless {
+        /// Its message, before version 3 of the rules.
+        FORMER_ID,
+        UETR,
+        PRESENT_ID
+    }
+
     /// For those of these keys that any payment has, the id of the last, at the newest height. It fails as a gateway's
     /// read does.
     CompletableFuture<Map<UUID, UUID>> under(List<UUID> keys, Duration timeout);
@@ -26,13 +34,12 @@ public interface EarlierPayments {
         if (FourthRules.holdUnder(genesis.rulesVersion())) return List.of();
         OptionalLong name = Seal.shortNameIn(seal);
         if (name.isPresent()) return List.of(SealNames.idOf(name.getAsLong(), entry.amount()));
-        boolean underUetr = !Ids.mayBeDerived(entry.id());
-        // From version 3 on, a derived id is itself a name.
-        if (!underUetr && entry.timeMs() != FeedEntry.NO_TIME) return List.of();
-        boolean mayBeOfFirstRelease = !underUetr && seal.isEmpty() && genesis.rulesVersion() == 1;
+        Nameless kind = entry.timeMs() == FeedEntry.NO_TIME ? Nameless.FORMER_ID : Nameless.PRESENT_ID;
+        if (!Ids.mayBeDerived(entry.id())) kind = Nameless.UETR;
+        boolean mayBeOfFirstRelease = kind == Nameless.FORMER_ID && seal.isEmpty() && genesis.rulesVersion() == 1;
         if (Seal.keyIdOf(seal).isEmpty() && !mayBeOfFirstRelease) return List.of();
         return List.of(
-                Ids.ofLookalike(underUetr, entry.account(), entry.counterparty(), entry.amount()),
-                Ids.ofLookalike(underUetr, entry.account(), null, entry.amount()));
+                Ids.ofLookalike(kind, entry.account(), entry.counterparty(), entry.amount()),
+                Ids.ofLookalike(kind, entry.account(), null, entry.amount()));
     }
 }

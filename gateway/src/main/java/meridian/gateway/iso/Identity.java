@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /// The texts of a transaction that decide its id, its date and the bank that pays it. `docs/resends.md` has the rules,
 /// and `model/identity.py` checks them. Equal [Content] gives the same id, date and agents.
 ///
-/// @param identifiers its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line for each, in form NFKC. Empty if its id
-///     is all that is known, as of a return
+/// @param identifiers its `MsgId`, `InstrId`, `EndToEndId` and `TxId`, a line for each, in form NFKC. Empty if its
+///     UETR is all that is known
 /// @param place with no UETR, among its message's transactions that have these very identifiers, from 1
 /// @param date `IntrBkSttlmDt`, or empty
 /// @param created `CreDtTm`, or empty
@@ -39,6 +39,20 @@ public record Identity(
 
     /// From the eve of a long weekend to the next business day.
     static final int DAYS_OF_A_DUPLICATE = 5;
+
+    private static final int PLACE_OF_A_RETURN = -1;
+
+    /// A return's id stands as its UETR, its payment as its `EndToEndId`, and its `RtrId` as its `TxId`.
+    static Identity ofReturn(UUID id, @Nullable UUID payment, String returnId, String messageId, Agent bank) {
+        String name = nameIn(returnId).isEmpty() ? "" : payment + " " + nameIn(returnId);
+        String identifiers =
+                payment == null ? "" : String.join("\n", Content.normalised(messageId), "", payment.toString(), name);
+        return new Identity(id, identifiers, PLACE_OF_A_RETURN, bank, bank, "", "", false);
+    }
+
+    boolean isReturn() {
+        return place == PLACE_OF_A_RETURN;
+    }
 
     public boolean hasUetr() {
         return uetr != null;

@@ -40,10 +40,10 @@ final class Ids {
     /// A key of [EarlierPayments].
     ///
     /// @param to null for any account
-    static UUID ofLookalike(boolean underUetr, AccountId from, @Nullable AccountId to, long amount) {
+    static UUID ofLookalike(EarlierPayments.Nameless kind, AccountId from, @Nullable AccountId to, long amount) {
         return derived(Sha256.of(
                 "pacs.008-lookalike/1",
-                out -> out.bool(underUetr)
+                out -> out.u8(kind.ordinal())
                         .i64(from.key())
                         .i64(to == null ? -1 : to.key())
                         .i64(amount)));

@@ -8,8 +8,12 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.EarlierPayments.Nameless;
 import meridian.gateway.iso.Message.Transaction;
+import meridian.gateway.json.Orders;
 import meridian.protocol.agent.CutOver;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,9 @@ final class Kinship {
     /// Before a qualifier that a transaction has beside a better one, so that only a copy which has lost that finds it.
     /// No text begins like it.
     private static final String LESSER = "\n";
+
+    /// So that the largest request fits in one submission.
+    private static final int MOST_POINTERS = Gateway.MAX_SUBMISSION / Orders.MAX_ELEMENTS - 1;
 
     /// Which names a transaction has, beside that of its message. Seals hold these positions, so they never change.
     private enum Naming {
@@ -41,8 +48,9 @@ final class Kinship {
         }
 
         static Naming of(Identity identity) {
-            if (identity.transactionId().isEmpty()) return identity.hasUetr() ? UETR : NEITHER;
-            return identity.hasUetr() ? BOTH : TX_ID;
+            boolean hasUetr = identity.hasUetr() && !identity.isReturn();
+            if (identity.transactionId().isEmpty()) return hasUetr ? UETR : NEITHER;
+            return hasUetr ? BOTH : TX_ID;
         }
 
         int bitWith(String instructionId) {
@@ -119,45 +127,61 @@ final class Kinship {
         return each -> bits.getOrDefault(name.apply(each), 0) & ~bit.applyAsInt(each);
     }
 
-    /// What its transfer's seal is to carry.
+    /// What its transfer's seal is to carry. A return's short one has none, which is how its payee knows it.
     Seal.Names names() {
         boolean isLong = payers.hasLongSeals();
-        if (identity.identifiers().isEmpty()) return new Seal.Names(List.of(), false, isLong);
-        Naming own = Naming.of(identity);
-        List<Long> byTxId = own.hasTxId ? leftBy(byTxId()) : List.of();
-        List<Long> byMessage = leftBy(byMessage());
-        List<Long> all = Stream.concat(byTxId.stream(), byMessage.stream()).toList();
-        if (isLong) return new Seal.Names(all, own == Naming.BOTH, true);
-        // A short seal has room for one, so it takes what is left when a copy loses the least.
-        boolean canLoseAgent = byTxId.size() > 1 && !identity.payerAgent().equals(identity.debtorAgent());
-        long nearest = switch (own) {
-            case BOTH, UETR -> all.getFirst();
-            case TX_ID ->
-                !payers.hasSwitched() ? all.getFirst() : canLoseAgent ? byTxId.getLast() : byMessage.getFirst();
-            case NEITHER -> all.getLast();
-        };
-        return new Seal.Names(List.of(nearest), own == Naming.BOTH, false);
+        List<Long> carried = left().stream()
+                .limit(isLong ? SealNames.MOST : identity.isReturn() ? 0 : 1)
+                .toList();
+        return new Seal.Names(carried, Naming.of(identity) == Naming.BOTH, isLong);
+    }
+
+    /// The ids of all its names.
+    List<UUID> idsLeft() {
+        return left().stream().map(name -> SealNames.idOf(name, sent.amount())).toList();
+    }
+
+    /// They go with its transfer under this id, for the names that a short seal has no room for.
+    List<Operation> pointersTo(UUID id) {
+        if (payers.hasLongSeals()) return List.of();
+        List<UUID> all = idsLeft();
+        return all.stream()
+                .skip(Math.max(names().all().size(), all.size() - MOST_POINTERS))
+                .map(name -> Stored.pointer(name, id))
+                .toList();
+    }
+
+    private List<Long> left() {
+        if (identity.identifiers().isEmpty()) return List.of();
+        List<Long> byTxId = Naming.of(identity).hasTxId ? leftBy(byTxId()) : List.of();
+        return Stream.concat(byTxId.stream(), leftBy(byMessage()).stream()).toList();
     }
 
     /// Where the bank's index of ids may have it. Its own id may be among them.
     List<Kin> inIndex() {
         if (identity.identifiers().isEmpty()) return List.of();
         List<Kin> all = byName();
-        if (payers.hasHadShortSeals()) addLesserIds(all);
+        if (!payers.hasHadShortSeals()) return all;
+        if (identity.isReturn()) all.add(new Kin(Ids.ofReturn(identity.endToEndId(), "", identity.messageId()), false));
+        else addLesserIds(all);
         return all;
     }
 
     /// Where [EarlierPayments] may have it. Empty if it is dated after all that earlier releases can have paid.
     List<Kin> inFeed() {
-        if (identity.identifiers().isEmpty() || !mayBePaidBy(payers.view().fourth())) return List.of();
+        if (identity.identifiers().isEmpty()
+                || identity.isReturn()
+                || !mayBePaidBy(payers.view().fourth())) return List.of();
         Naming own = Naming.of(identity);
         var all = new ArrayList<Kin>();
         if (!own.hasUetr) {
             all.addAll(byName());
-            addLookalike(all, true);
+            addLookalike(all, Nameless.UETR);
+            if (own.hasTxId && byTxId().stated().isEmpty()) addLookalike(all, Nameless.PRESENT_ID);
         }
         boolean mayBeRespaced = !own.hasUetr && payers.genesis().admitsEarlierReleases();
-        if ((own.hasTxId || mayBeRespaced) && mayBePaidBy(payers.view().cutOver())) addLookalike(all, false);
+        if ((own.hasTxId || mayBeRespaced) && mayBePaidBy(payers.view().cutOver()))
+            addLookalike(all, Nameless.FORMER_ID);
         return all;
     }
 
@@ -214,9 +238,9 @@ final class Kinship {
     }
 
     /// An earlier release left no name of some payments, so one between the same accounts may be this one.
-    private void addLookalike(List<Kin> all, boolean underUetr) {
+    private void addLookalike(List<Kin> all, Nameless kind) {
         if (sent.from() == null) return;
-        UUID id = Ids.ofLookalike(underUetr, sent.from(), sent.to(), sent.amount());
+        UUID id = Ids.ofLookalike(kind, sent.from(), sent.to(), sent.amount());
         all.add(new Kin(id, false, identity.earliestPaymentMs()));
     }
 

@@ -133,7 +133,7 @@ public record Return(
     public Instruction instruction(String bank, @Nullable Credit credit, long amount, @Nullable Obstacle obstacle) {
         var own = new Agent("", AgentKey.NAMED + bank, "");
         return new Instruction(
-                new Identity(id, "", 0, own, own, "", "", false),
+                Identity.ofReturn(id, credit == null ? null : credit.id, name, message.id(), own),
                 Instruction.Twins.NONE,
                 transaction.content(),
                 contentByUetr,

@@ -465,7 +465,7 @@ paths:
               items: { $ref: "#/components/schemas/Pacs008Transaction" }
       responses:
         "200":
-          description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`. One that is not shown to be paid, though its id has applied, has `applied_at`. One whose `TxId` has paid this amount under another id has `similar_at`.
+          description: An outcome for each, in order. One that is on the ledger with a seal also has its `salt`. One that is not shown to be paid, though its id has applied, has `applied_at`. One whose original may have paid under another id has `similar_at`.
           content:
             application/json:
               schema:

@@ -219,6 +219,15 @@ class DeciderTest {
     }
 
     @Test
+    void aTxIdThatTheFourthReleasePaidHoldsItsLikeThatNamesNoAgent() {
+        cutOver = CutOver.NONE;
+        payWithNoName(read(txId("T"), "WONNDEFF", "", "2027-01-08"));
+        var copy = (Decision.Repeat) decide(read(txId("T"), "member=NOTPROVIDED", "", "2027-01-08"));
+        assertEquals("7/0", copy.settlement().similarAt());
+        assertEquals("pay", said(read(txId("U"), "WONNDEFF", "", "2027-01-08")));
+    }
+
+    @Test
     void theFeedIsNotNeededForWhatIsDatedWellAfterTheSwitchToVersion4() {
         cutOver = CutOver.NONE.withFourth(new CutOver(100, NOON));
         assertNotEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-09")));

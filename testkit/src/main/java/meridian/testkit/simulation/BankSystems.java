@@ -54,6 +54,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.SealNames;
 import meridian.protocol.port.Loop;
 import meridian.testkit.invariant.Agreement;
 import meridian.testkit.invariant.Agreement.Offer;
@@ -142,6 +143,7 @@ public final class BankSystems {
                 var used = new Offer(bank, operation.id());
                 if (!agreement.wasMade(used)
                         && !returned.contains(used)
+                        && used.id().getMostSignificantBits() != SealNames.ID_HIGH
                         && !claimsAReturn(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);

@@ -105,7 +105,9 @@ record MessageDesk(World world, int bank) {
             if (!(decider.decide(instruction) instanceof Decision.Write write)) continue;
             Stream.concat(
                             Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),
-                            decider.idsOf(instruction).stream().map(Stored::sequelTo))
+                            Stream.concat(
+                                    decider.pointersTo(write.id(), instruction).stream(),
+                                    decider.idsOf(instruction).stream().map(Stored::sequelTo)))
                     .forEach(operation -> {
                         var _ = world.checker()
                                 .banks()

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
+import meridian.client.ClientSettings;
+import meridian.protocol.genesis.Genesis;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -21,8 +23,12 @@ abstract class MessagesOverHttp {
 
     @BeforeAll
     void start(@TempDir Path dir) throws Exception {
-        ledger = new SmallLedger(dir);
+        ledger = new SmallLedger(dir, ClientSettings.DEFAULT, rules());
         directory = dir.resolve("directory.csv");
+    }
+
+    int rules() {
+        return Genesis.LATEST_RULES;
     }
 
     @AfterAll

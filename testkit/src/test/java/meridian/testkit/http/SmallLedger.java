@@ -88,12 +88,17 @@ final class SmallLedger implements AutoCloseable {
     }
 
     SmallLedger(Path dir, ClientSettings tuning) throws Exception {
+        this(dir, tuning, Genesis.LATEST_RULES);
+    }
+
+    SmallLedger(Path dir, ClientSettings tuning, int rules) throws Exception {
         this.dir = dir;
         this.tuning = tuning;
         var banks = new ArrayList<SignedDescription>();
         for (int i = 0; i < NODES.size(); i++) banks.add(createBank("B0" + (i + 1), NODES.get(i)));
         var opening = OpeningBalances.generated(banks.size(), 100L * banks.size(), 100_000);
-        genesis = Genesis.found("EUR", 2, opening.state(), Parameters.defaults(), banks, Ed25519.SCHEME);
+        Genesis latest = Genesis.found("EUR", 2, opening.state(), Parameters.defaults(), banks, Ed25519.SCHEME);
+        genesis = new Genesis(rules, "EUR", 2, opening.state(), Parameters.defaults(), latest.founders());
         Files.write(dir.resolve("genesis.json"), genesis.toJson());
         Files.write(dir.resolve("opening"), opening.toBytes());
         writeGateway();

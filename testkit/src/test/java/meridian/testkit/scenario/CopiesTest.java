@@ -11,14 +11,16 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.TravellingMessages;
 import meridian.testkit.simulation.machine.Dice;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Sends pairs of transactions that differ as systems on the way make them differ: one after the other or at once, each
@@ -72,33 +74,36 @@ class CopiesTest {
         boolean hasTxId() {
             return txId == Field.GIVEN;
         }
-
-        /// Whether the copy has every identifier of this one, apart from the UETR.
-        boolean survivesIn(Form copy) {
-            return (!hasTxId() || copy.hasTxId())
-                    && (instrId != Field.GIVEN || copy.instrId == Field.GIVEN)
-                    && (agent != Field.GIVEN || copy.agent == Field.GIVEN);
-        }
     }
 
     /// What a payment is called.
     private record Names(UUID uetr, String txId, String bic, String messageId, String instrId, int daysAgo) {}
 
-    @Test
-    void aCopyThatSharesANameWithItsOriginalPaysOnce() {
-        new Run(4).copies(Form::sharesANameWith);
-    }
-
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void underEarlierRulesItDoesIfItHasLostNoMoreThanItsUetr(int rules) {
-        new Run(rules).copies((first, copy) -> first.sharesANameWith(copy) && first.survivesIn(copy));
+    @ValueSource(ints = {2, 3, 4})
+    void aCopyThatSharesANameWithItsOriginalPaysOnce(int rules) {
+        new Run(rules).copies();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
     void twoPaymentsThatDifferInTheBestNameThatBothHaveBothPay(int rules) {
         new Run(rules).twoPayments();
+    }
+
+    /// Release 4.0.0 could not read its block.
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 1"})
+    void noLongSealIsOrderedBeforeTheSwitch(int rules, long paid) {
+        var run = new Run(rules);
+        var seal = new Reference("0801" + "00".repeat(30) + "a0");
+        var from = new AccountId(0, TravellingMessages.PAYER);
+        var to = new AccountId(0, TravellingMessages.PAYEE);
+        var _ = run.consortium
+                .bank(0)
+                .submit(new Operation.Transfer(new UUID(1, 1), from, to, 1, Operation.NO_DEADLINE, seal, false));
+        run.consortium.runFor(ofSeconds(2));
+        assertEquals(paid, run.payeesBalance() - run.before);
     }
 
     private static final class Run {
@@ -120,12 +125,12 @@ class CopiesTest {
             before = payeesBalance();
         }
 
-        void copies(BiPredicate<Form, Form> isFound) {
+        void copies() {
             for (int number = 0; number < PAIRS; ) {
                 Form first = Form.any(dice);
                 Form copy = Form.any(dice);
                 boolean atOnce = dice.chance(0.5);
-                if (!isFound.test(first, copy) || (atOnce && !isFound.test(copy, first))) continue;
+                if (!first.sharesANameWith(copy)) continue;
                 Names names = names(number++);
                 List<String> reports = send(xml(first, names), xml(copy, names), atOnce);
                 List<String> places = reports.stream()

@@ -1,0 +1,60 @@
+package meridian.testkit.http;
+
+import static java.util.UUID.randomUUID;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// What the two banks of a payment read from its seal.
+class SealsApiTest extends FollowUpsOverHttp {
+    @Test
+    void aPlainReferenceIsNeverToldAsAnAcceptedPayment() throws Exception {
+        String plain = "00000000-0000-4000-8000-00000000";
+        for (String tag : List.of("0c00", "0c08", "1000", "10e3")) transfer(plain + tag, 1, tag + "5a".repeat(30));
+        UUID id = randomUUID();
+        String offer = withBothNames(id, "T-2", 2, "2").replace("B03", "B01");
+        assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
+
+        wipeTheGateway();
+        var _ = next("B02", "pacs.002", id);
+        assertFalse(ledger.asBank("B02", "/v1/inbox", null).text().contains(plain));
+    }
+
+    @Test
+    void anOriginalThatAwaitsItsVerdictIsNotPaidBesideItsCopy() throws Exception {
+        UUID id = randomUUID();
+        String copy = withBothNames(id, "T-3", 3, "3").replace("B03", "B01");
+        var original = new FutureTask<>(() -> send("B01", withoutUetr(copy)));
+        Thread.startVirtualThread(original);
+        String ref = next("B02", "pacs.008", "T-3").path("ref").asString();
+
+        assertEquals("ACSC", offerAndJudge(copy, id, verdict(id, "ACCP", "")));
+        var _ = send("B02", tag("FIToFIPmtStsRpt", tag("TxInfAndSts", tag("TxSts", "ACCP") + tag("AcctSvcrRef", ref))));
+        assertEquals("PDNG possible_duplicate", original.get());
+        assertEquals("1003.00", balance("B02-3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, R-1, ''", "5, '', R-1"})
+    void aReturnThatGainsOrLosesItsRtrIdIsPaidOnce(int account, String first, String second) throws Exception {
+        UUID id = pay(randomUUID(), "B01-" + account, "B02-" + account, "10");
+        assertEquals("ACSC", send("B02", pacs004("M", part(first, id, "2"))));
+        assertEquals("PDNG possible_duplicate", send("B02", pacs004("M", part(second, id, "2"))));
+        assertEquals("ACSC", send("B02", pacs004("N", part("R-2", id, "2"))));
+        assertEquals("1006.00", balance("B02-" + account));
+    }
+
+    /// From B03 to B02, between their accounts of this number.
+    void transfer(Object id, int account, String reference) throws Exception {
+        String json = "{'id':'%s','from':'B03-%d','to':'B02-%d','amount':'1.00','reference':'%s'}"
+                .formatted(id, account, account, reference)
+                .replace('\'', '"');
+        assertEquals("applied", post("B03", "/v1/transfers", json).field("status"));
+    }
+}
