@@ -26,11 +26,13 @@ import meridian.replica.follower.Restored;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.HeightRange;
+import meridian.replica.storage.OneHistory;
+import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// Checks a backup by starting a node's own pipeline on it, with no network. That checks the snapshot against its
-/// certificate and replays the later blocks up to the last certificate. Every older block in it is read for its
-/// checksum.
+/// certificate and replays the later blocks up to the last certificate. Every block in it, with its outcomes, must
+/// follow from a certificate too, since the backup may be another bank's.
 final class BackupCheck {
     private static final int PAGE_BYTES = 8 << 20;
     /// Held here because the logging framework forgets the level of a logger that nobody holds.
@@ -78,7 +80,12 @@ final class BackupCheck {
             public void restored(Restored state) {
                 follower.withBlocks(store -> {
                     try {
-                        summary.complete(examine(follower, store, state.commit()));
+                        String found = examine(follower, store, state.commit());
+                        List<HeightRange> ranges = store.holdings().ranges();
+                        follower.archive().loop().post(() -> {
+                            ranges.forEach(range -> prove(follower, range));
+                            summary.complete(found);
+                        });
                     } catch (MalformedException e) {
                         fail(String.valueOf(e.getMessage()));
                     }
@@ -114,6 +121,32 @@ final class BackupCheck {
                 backup.contents() == null || backup.contents().equals(found),
                 "it held " + backup.contents() + ", and now holds " + found);
         return found;
+    }
+
+    /// Blocks that are only in an object store are not here to be read.
+    private void prove(Follower follower, HeightRange range) {
+        var progress = new Progress();
+        var history = new OneHistory();
+        Certificate<Commit> newest = null;
+        long height = range.first();
+        try {
+            for (; height <= range.last(); height++) {
+                StoredBlock block = follower.archive().chain().block(height).orElse(null);
+                if (block == null) {
+                    history = new OneHistory();
+                } else {
+                    progress.report(() -> "Proving block " + block.height());
+                    history.add(block.withProvenResults());
+                    if (block.certificate() != null) newest = block.certificate();
+                }
+                if (newest != null && (block == null || height == range.last())) {
+                    follower.epochs().verify(newest);
+                    newest = null;
+                }
+            }
+        } catch (MalformedException e) {
+            fail("at height " + height + ", " + e.getMessage());
+        }
     }
 
     private static void readEveryBlock(BlockStore store, List<HeightRange> ranges) {

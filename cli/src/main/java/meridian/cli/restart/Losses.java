@@ -10,7 +10,7 @@ import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import picocli.CommandLine.Option;
 
-/// Whether a bank agrees to a plan that voids certificates, as a picocli `@Mixin`.
+/// Whether a bank agrees to a plan that voids certificates or trusts one bank, as a picocli `@Mixin`.
 final class Losses {
     private static final int MOST_NAMED = 64;
     private static final String ADVICE = ": find a member that has it, or go on with --void-lost-blocks";
@@ -21,6 +21,12 @@ final class Losses {
                     "Go on although the plan leaves out a block that was or may have been certified. Its certificates become void.")
     boolean accepted;
 
+    @Option(
+            names = "--one-seat",
+            description =
+                    "Go on although the plan leaves one seat, whose bank alone then certifies. Add seats at once.")
+    boolean allowsOneSeat;
+
     /// Tells of all that the plan drops, and refuses a loss, or one that another report could prevent, that was not
     /// accepted.
     ///
@@ -28,6 +34,11 @@ final class Losses {
     void review(Plan plan, List<String> admitted) {
         List<String> reporters =
                 plan.reports().stream().map(signed -> signed.report().bank()).toList();
+        if (plan.members().size() == 1 && plan.banks().roster().committee().size() > 1 && !allowsOneSeat) {
+            throw new CommandFailure(
+                    "with one seat, " + plan.members().getFirst().bankName()
+                            + " alone could fork the ledger: get a fourth bank's node, or go on with --one-seat");
+        }
         review(plan.dropped(), reporters);
         review(Doubt.of(plan, reporters, admitted));
         if (admitted.isEmpty()) return;

@@ -44,10 +44,14 @@ public record Approval(String bank, Signature signature) implements Writable {
 
     /// Refuses unless it is the word of a bank of either class.
     public void checkSigned(Signable subject, Roster roster, SigningDomain domain) {
-        Bank approver = roster.requireBank(bank);
-        require(!approver.suspended(), bank + " is suspended");
+        require(!roster.requireBank(bank).suspended(), bank + " is suspended");
+        checkKey(subject, roster, domain);
+    }
+
+    /// Refuses unless the bank has signed it, whatever its standing.
+    public void checkKey(Signable subject, Roster roster, SigningDomain domain) {
         require(
-                domain.verify(approver.governanceKey(), subject, signature),
+                domain.verify(roster.requireBank(bank).governanceKey(), subject, signature),
                 "the approval of " + bank + " is not its governance key's signature on this");
     }
 

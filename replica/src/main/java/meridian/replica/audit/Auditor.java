@@ -63,7 +63,7 @@ public final class Auditor {
     /// The checks that need no state.
     private Reading read(long height, byte[] record) {
         try {
-            StoredBlock stored = StoredBlock.decode(record);
+            StoredBlock stored = StoredBlock.decode(record).withProvenResults();
             MalformedException.require(stored.height() == height, "its record holds another height");
             if (stored.certificate() != null) epochs.verify(stored.certificate());
             return Faults.ofSignatures(stored.block(), epochs.domain())

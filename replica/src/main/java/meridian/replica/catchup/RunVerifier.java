@@ -6,14 +6,12 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.proof.Anchor;
-import meridian.protocol.proof.BlockFeeds;
 import meridian.protocol.proof.EpochChain;
-import meridian.protocol.proof.History;
-import meridian.protocol.proof.ProvenBlock;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.follower.ProvenRun;
+import meridian.replica.storage.OneHistory;
 import meridian.replica.storage.StoredBlock;
 
 /// Checks a peer's blocks without any ledger state. The anchor proves the last commit, each commit's history proves
@@ -38,11 +36,7 @@ final class RunVerifier {
 
     /// Old blocks that this node will store as they are, so their results must be right too.
     List<StoredBlock> toStore(Blocks message) {
-        return verify(message, false, block -> {
-            ProvenBlock.of(block.block(), block.results());
-            BlockFeeds.of(block.block(), block.results());
-            return block;
-        });
+        return verify(message, false, StoredBlock::withProvenResults);
     }
 
     /// `check` sees only blocks whose commits are proved, so that nothing is expanded on the sender's word.
@@ -56,7 +50,7 @@ final class RunVerifier {
         List<StoredBlock> blocks = StoredBlock.decodeAll(records, context.platform());
         require(blocks.getFirst().height() == message.first(), "the blocks begin at another height");
         require(anchor.isLinked() && anchor.commit().equals(blocks.getLast().commit()), "the anchor is another's");
-        requireOneHistory(blocks);
+        blocks.forEach(new OneHistory()::add);
         return StoredBlock.checkAll(blocks, context.platform(), block -> {
             Certificate<Commit> certificate = block.certificate();
             if (certificate == null || certificate.equals(anchor.certificate())) return check.apply(block);
@@ -65,17 +59,5 @@ final class RunVerifier {
             epochs.verify(certificate);
             return check.apply(block);
         });
-    }
-
-    private static void requireOneHistory(List<StoredBlock> blocks) {
-        History history = blocks.getFirst().results().history();
-        for (StoredBlock block : blocks) {
-            require(
-                    history.size() == block.height()
-                            && history.equals(block.results().history())
-                            && history.root().equals(block.commit().historyRoot()),
-                    "the blocks are not one history");
-            history = history.with(block.commit());
-        }
     }
 }

@@ -17,7 +17,8 @@ import meridian.protocol.roster.Roster;
 /// rests on what a disk holds or lacks, since a disk may be new or an old copy.
 ///
 /// @param unheard the banks, participants too, that have not given their word that the plan covers their books
-/// @param unsigned the governors that have not accepted the plan. A report may be one that its bank has since cancelled
+/// @param unsigned the banks with a vote that have not accepted the plan. A report may be one that its bank has since
+/// cancelled
 /// @param atLarge the nodes that may still vote, if they and the liars may be a quorum of any committee. A governor
 ///     with no known node stands for one that it may have gained
 public record Doubt(List<String> unheard, List<String> unsigned, List<String> atLarge) {
@@ -30,6 +31,7 @@ public record Doubt(List<String> unheard, List<String> unsigned, List<String> at
     /// @param admittedSince the banks that are known to have joined in blocks that the plan lacks
     public static Doubt of(Plan plan, Collection<String> signers, Collection<String> admittedSince) {
         List<String> unsigned = plan.banks().roster().governors().stream()
+                .filter(bank -> !bank.suspended())
                 .map(Bank::name)
                 .filter(bank -> !signers.contains(bank))
                 .toList();

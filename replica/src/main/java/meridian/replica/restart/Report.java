@@ -65,7 +65,7 @@ public record Report(
         /// The report without offers of nodes that the roster does not give its bank. A bank's folder may hold a
         /// node that was removed or only proposed, and the bank has destroyed its keys before anyone can tell.
         public Report verified(Roster roster, SigningDomain domain) {
-            new Approval(report.bank, signature).checkSigned(report, roster, domain);
+            new Approval(report.bank, signature).checkKey(report, roster, domain);
             var own = report.offers.stream()
                     .filter(offer -> {
                         Node node = roster.node(offer.node());

@@ -75,7 +75,8 @@ public final class Reports {
 
     private static Stream<Report> ofGovernors(List<Report> reports, Roster roster) {
         return reports.stream()
-                .filter(report -> roster.requireBank(report.bank()).governs());
+                .filter(report -> roster.requireBank(report.bank()).governs())
+                .filter(report -> !roster.requireBank(report.bank()).suspended());
     }
 
     /// Ledger time may be ahead of the banks' clocks. A report that holds a certificate from the ledger's end then

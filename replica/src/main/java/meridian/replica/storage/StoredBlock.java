@@ -11,7 +11,9 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.proof.BlockFeeds;
 import meridian.protocol.proof.BlockResults;
+import meridian.protocol.proof.ProvenBlock;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
@@ -49,6 +51,13 @@ public record StoredBlock(
 
     public StoredBlock withCertificate(@Nullable Certificate<Commit> other) {
         return new StoredBlock(block, results, other);
+    }
+
+    /// Refuses unless the outcomes and feeds beside the block are those under its commit.
+    public StoredBlock withProvenResults() {
+        ProvenBlock.of(block, results);
+        BlockFeeds.of(block, results);
+        return this;
     }
 
     public static StoredBlock decode(byte[] record) {

@@ -27,6 +27,7 @@ import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
 import meridian.replica.storage.StoredBlock;
 import meridian.testkit.ledger.Workbench;
+import meridian.testkit.storage.Doctored;
 import org.junit.jupiter.api.Test;
 
 /// Two sound heights, and a third that is doctored in one way after another.
@@ -63,6 +64,14 @@ class AuditTest {
         var doctored = new BlockResults(lie, results.history(), results.summary(), results.batches(), results.feeds());
         records.add(new StoredBlock(third.block(), doctored, bench.certify(lie)).encoded());
         assertEquals(5, assertThirdIsBad("another state").signers().size());
+    }
+
+    @Test
+    void aStoredOutcomeThatIsNotTheCertifiedOneIsFound() {
+        ExecutedBlock third = bench.execute(List.of(payment()));
+        records.add(Doctored.declining(new StoredBlock(third.block(), third.results(), bench.certify(third.commit())))
+                .encoded());
+        assertEquals(List.of(), assertThirdIsBad("do not match their root").signers());
     }
 
     @Test

@@ -202,8 +202,12 @@ class BallotsTest extends CeremonySandbox {
         DurableFiles.deleteTree(dir.resolve("gateway-1/data"));
         String without = " --void-lost-blocks --node core-1";
         run("restart report --highest-seen 0 --out " + root + as("B01", "B03", "B04"));
-        run("restart plan --member core-1 --out " + first + without + files(List.of("B01", "B03", "B04"), "report"));
-        run("restart sign " + first + without + as("B01"));
+        String alone =
+                "restart plan --member core-1 --out " + first + without + files(List.of("B01", "B03", "B04"), "report");
+        fails("--one-seat", alone);
+        run(alone + " --one-seat");
+        fails("--one-seat", "restart sign " + first + without + as("B01"));
+        run("restart sign --one-seat " + first + without + as("B01"));
 
         for (String node : LOST) swapVolume(node);
         report();

@@ -164,8 +164,8 @@ class LostRostersTest extends CeremonySandbox {
         loseAllButTheCopy();
         String present = " --void-lost-blocks" + as("B01", "B02", "B03");
         run("restart report --out " + root + as("B01", "B02", "B03"));
-        run("restart plan --member core-1 --out " + file + present + files(BANKS.subList(0, 3), "report"));
-        run("restart sign " + file + present);
+        run("restart plan --one-seat --member core-1 --out " + file + present + files(BANKS.subList(0, 3), "report"));
+        run("restart sign --one-seat " + file + present);
         run("restart finish " + file);
         awaitPayment();
 

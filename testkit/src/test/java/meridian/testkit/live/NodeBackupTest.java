@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import meridian.testkit.storage.Doctored;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,6 +48,8 @@ class NodeBackupTest {
                             .lines()
                             .count());
 
+            Files.write(backup.resolve(FIRST_SEGMENT), Doctored.declining(blocks));
+            cluster.run("node check-backup core-3", backup).failedWith("do not match their root");
             blocks[IN_THE_FIRST_BLOCK] ^= 1;
             Files.write(backup.resolve(FIRST_SEGMENT), blocks);
             cluster.run("node check-backup core-3", backup).failedWith("is not sound");

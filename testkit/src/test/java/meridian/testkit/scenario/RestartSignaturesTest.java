@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
@@ -132,6 +134,30 @@ class RestartSignaturesTest extends SevenBanks {
         assertEquals(
                 List.of(away.getLast(), "Oak"),
                 Doubt.of(plan, signers, List.of("Oak")).atLarge());
+    }
+
+    @Test
+    void aSuspendedGovernorVouchesForItsBooksAndHasNoVote() {
+        consortium.runFor(ofSeconds(1));
+        Plots.enact(
+                consortium,
+                consortium.leader(),
+                new Change.SuspendBank(bankOf(standbys.getLast()).name(), true),
+                consortium.roster().banks());
+        consortium.runFor(ofSeconds(1));
+        consortium.hosts().forEach(Host::kill);
+        List<Report.Signed> reports = consortium.nodes().stream()
+                .map(node -> report(node, _ -> newKey()))
+                .map(report -> signed(report.offering(report.offers(), OptionalLong.of(0), report.timeMillis())))
+                .toList();
+        List<String> voters = consortium.roster().banks().stream()
+                .filter(bank -> !bank.suspended())
+                .map(Bank::name)
+                .toList();
+
+        assertEquals(new Doubt(List.of(), List.of(), List.of()), Doubt.of(plan(honest, reports), voters, List.of()));
+        var refusal = assertThrows(MalformedException.class, () -> plan(honest, reports.subList(2, 7)));
+        assertTrue(String.valueOf(refusal.getMessage()).contains("4 of the 5 needed"), refusal::toString);
     }
 
     @Test

@@ -90,7 +90,7 @@ public final class Ceremony {
         for (Bank bank : roster.banks()) {
             if (!takesPart(bank.index())) continue;
             Report.Signed report = report(bank);
-            // The plan refuses a suspended bank's word, and names it so that it can be left out.
+            // A suspended bank has no vote, so a plan must also do without its word.
             if (!bank.suspended()) reports.add(report);
         }
         nodes().forEach(Host::start);
