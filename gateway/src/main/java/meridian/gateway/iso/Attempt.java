@@ -25,6 +25,7 @@ import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationsBuilder;
 import org.jspecify.annotations.Nullable;
@@ -183,7 +184,9 @@ final class Attempt {
             positions.add(operations.count());
             operations.addSealed(write.operation(seal, decider.payers()));
             if (!(write instanceof Decision.Rejection) && !resent.contains(i))
-                decider.pointersTo(write.id(), instructions.get(i)).forEach(operations::add);
+                decider.pointersTo(write.id(), instructions.get(i)).stream()
+                        .limit(Gateway.MAX_SUBMISSION / some.size() - 1)
+                        .forEach(operations::add);
         }
         return ledger.submit(operations.packed(), rivals, turn).thenApply(all -> {
             List<Answer> answers = positions.stream().map(all::get).toList();

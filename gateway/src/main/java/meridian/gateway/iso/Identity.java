@@ -68,7 +68,7 @@ public record Identity(
         return parsed(dayText());
     }
 
-    private static LocalDate parsed(String day) {
+    static LocalDate parsed(String day) {
         try {
             return day.isEmpty() ? AgentEntry.EARLIEST : LocalDate.parse(day);
         } catch (DateTimeException _) {

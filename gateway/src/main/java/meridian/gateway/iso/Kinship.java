@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,11 +8,11 @@ import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.client.core.Gateway;
 import meridian.gateway.iso.EarlierPayments.Nameless;
 import meridian.gateway.iso.Message.Transaction;
-import meridian.gateway.json.Orders;
+import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.SealNames;
@@ -29,8 +30,10 @@ final class Kinship {
     /// No text begins like it.
     private static final String LESSER = "\n";
 
-    /// So that the largest request fits in one submission.
-    private static final int MOST_POINTERS = Gateway.MAX_SUBMISSION / Orders.MAX_ELEMENTS - 1;
+    /// In place of a qualifier, where the day is loose. A copy with an exact day looks for these on nearby ones.
+    private static final String UNDATED = "\n\nundated";
+
+    private static final String FLAGGED = "\n\nflagged";
 
     /// Which names a transaction has, beside that of its message. Seals hold these positions, so they never change.
     private enum Naming {
@@ -114,17 +117,23 @@ final class Kinship {
     }
 
     /// Two transactions of one message are two payments, though they share its name. So this gives for each a bit for
-    /// every other set of identifiers that one with its `EndToEndId` and amount has there.
+    /// every other set of identifiers that one with its amount has there, and that agrees in that name.
     static ToIntFunction<Transaction> unlikeIn(Message message) {
         if (message.transactions().size() == 1) return _ -> 0;
         Function<Transaction, String> name =
-                each -> each.identity().endToEndId() + "\n" + each.amount().stripTrailingZeros();
+                each -> each.identity().endToEndId() + "\n" + each.amount().stripTrailingZeros() + "\n";
         ToIntFunction<Transaction> bit =
                 each -> Naming.of(each.identity()).bitWith(each.identity().instructionId());
         var bits = new HashMap<String, Integer>();
-        for (Transaction each : message.transactions())
-            bits.merge(name.apply(each), bit.applyAsInt(each), (a, b) -> a | b);
-        return each -> bits.getOrDefault(name.apply(each), 0) & ~bit.applyAsInt(each);
+        for (Transaction each : message.transactions()) {
+            for (String qualifier : List.of(each.identity().instructionId(), LESSER))
+                bits.merge(name.apply(each) + qualifier, bit.applyAsInt(each), (a, b) -> a | b);
+        }
+        return each -> {
+            String instructionId = each.identity().instructionId();
+            int agreeing = bits.getOrDefault(name.apply(each) + (instructionId.isEmpty() ? LESSER : instructionId), 0);
+            return (agreeing | bits.getOrDefault(name.apply(each), 0)) & ~bit.applyAsInt(each);
+        };
     }
 
     /// What its transfer's seal is to carry. A return's short one has none, which is how its payee knows it.
@@ -144,17 +153,24 @@ final class Kinship {
     /// They go with its transfer under this id, for the names that a short seal has no room for.
     List<Operation> pointersTo(UUID id) {
         if (payers.hasLongSeals()) return List.of();
-        List<UUID> all = idsLeft();
-        return all.stream()
-                .skip(Math.max(names().all().size(), all.size() - MOST_POINTERS))
+        return idsLeft().stream()
+                .skip(names().all().size())
                 .map(name -> Stored.pointer(name, id))
                 .toList();
     }
 
     private List<Long> left() {
         if (identity.identifiers().isEmpty()) return List.of();
-        List<Long> byTxId = Naming.of(identity).hasTxId ? leftBy(byTxId()) : List.of();
-        return Stream.concat(byTxId.stream(), leftBy(byMessage()).stream()).toList();
+        Naming own = Naming.of(identity);
+        String day = identity.dayOfNames();
+        List<Stem> stems = own.hasTxId ? List.of(byTxId(), byMessage()) : List.of(byMessage());
+        var all = new ArrayList<Long>();
+        for (Stem stem : stems) stem.left().forEach(qualifier -> all.add(stem.name(own, qualifier, day)));
+        for (Stem stem : day.isEmpty() ? List.<Stem>of() : stems) {
+            if (identity.isFlagged()) all.add(stem.name(own, FLAGGED, day));
+            if (identity.date().isEmpty()) all.add(stem.name(own, UNDATED, day));
+        }
+        return all;
     }
 
     /// Where the bank's index of ids may have it. Its own id may be among them.
@@ -185,12 +201,6 @@ final class Kinship {
         return all;
     }
 
-    private List<Long> leftBy(Stem stem) {
-        return stem.left().stream()
-                .map(qualifier -> stem.name(Naming.of(identity), qualifier, identity.dayOfNames()))
-                .toList();
-    }
-
     private List<Kin> byName() {
         Naming own = Naming.of(identity);
         Stem byTxId = byTxId();
@@ -206,8 +216,20 @@ final class Kinship {
                 for (String day : days)
                     all.add(new Kin(SealNames.idOf(best.name(other, qualifier, day), sent.amount()), other == own));
             }
+            if (!identity.date().isEmpty()) addLoose(all, best, other, UNDATED, IntStream.of(-1, 1));
+            addLoose(all, best, other, FLAGGED, IntStream.rangeClosed(1, Identity.DAYS_OF_A_DUPLICATE));
         }
         return all;
+    }
+
+    private void addLoose(List<Kin> all, Stem stem, Naming other, String mark, IntStream daysLater) {
+        LocalDate own = Identity.parsed(identity.dayOfNames());
+        if (!own.isAfter(AgentEntry.EARLIEST)) return;
+        daysLater
+                .mapToObj(own::plusDays)
+                .filter(day -> !day.isAfter(payers.view().lastDay()))
+                .map(day -> SealNames.idOf(stem.name(other, mark, day.toString()), sent.amount()))
+                .forEach(id -> all.add(new Kin(id, false)));
     }
 
     /// A short seal lacks most names, but an original that had less than this copy is found by its id.

@@ -48,6 +48,29 @@ class ResendsApiTest extends MessagesOverHttp {
     }
 
     @Test
+    void aCopyInABulkIsFoundByItsInstrIdWhateverItsNeighbourHas() throws Exception {
+        String neighbour = withIds(71, "<InstrId>2</InstrId><UETR>" + randomUUID() + "</UETR>");
+        String original = withIds(71, "<InstrId>1</InstrId><UETR>" + randomUUID() + "</UETR>");
+        assertStatuses(pacs008("bulk-71", original, neighbour), "ACSC", "ACSC");
+        assertStatuses(
+                pacs008("bulk-71", withIds(71, "<InstrId>1</InstrId>"), neighbour), "PDNG possible_duplicate", "ACSC");
+    }
+
+    @Test
+    void whatWasPaidUnderALooseDayIsFoundFromTheExactOne() throws Exception {
+        String sent = withIds(72, "<TxId>TX-72</TxId>");
+        String duplicate = pacs008("second", dated(sent, "2026-01-09"));
+        assertStatuses("<Env><AppHdr><PssblDplct>true</PssblDplct></AppHdr>" + duplicate + "</Env>", "ACSC");
+        assertStatuses(pacs008("first", dated(sent, "2026-01-05")), "PDNG possible_duplicate");
+        assertStatuses(pacs008("next", dated(sent, "2026-01-10")), "ACSC");
+
+        String undated = withIds(73, "<TxId>TX-73</TxId>");
+        assertStatuses(pacs008("late", undated).replace("2027-01-05T", "2026-01-05T"), "ACSC");
+        assertStatuses(pacs008("late", dated(undated, "2026-01-06")), "PDNG possible_duplicate");
+        assertStatuses(pacs008("later", dated(undated, "2026-01-07")), "ACSC");
+    }
+
+    @Test
     void theSameTxIdOnAnotherDateOrOfAnotherAgentIsAnotherPayment() throws Exception {
         String sent = withIds(3, "<TxId>1</TxId>");
         for (String date : List.of("2026-01-05", "2026-01-06")) {
