@@ -16,6 +16,10 @@ We then read every table in the product for keys that a peer or caller chooses. 
 and a message's `Agent`. `String`, `UUID` and `AccountId` were already. The tables of ids are seeded, and the ledger's are trees.
 Tables of statements hold only checked ones, or a few for each sender.
 
+The XML parser had the same fault, which we found only by trying it: a letter of 360 KB with alike element names took 650 ms to read,
+against 30, and the time grew with the square. `DocumentNames` now holds a document's names. An element may have 100 attributes
+and namespace declarations, where it could have 1,000, since the parser searches those in turn.
+
 **Not chosen.** A `hashCode` with a secret seed would also cover records that contain a hash. It would not cover those of plain
 numbers, and the order of tables would differ between runs, which a simulator that replays from a seed cannot have.
 Ending the connection for a wrong kind would cost the node a handshake for each, and dropping costs nothing.

@@ -26,3 +26,6 @@ peak of 60,000 transfers a second may all be one bank's, and for any burst above
 
 **Not tried.** The argument holds for one bank, and not for all at once: thirty may add 6 TB a day, where the ledger needs 90 GB. An independent check proposed one bucket for all,
 in which a bank below an even share never waits. That was not built, and nor was throttling when a quorum's disks run low.
+
+Such throttling cannot go by the leader's own disk. The others would take it for censorship and end each of that leader's turns, and the next leader would fill its disk all the same.
+Members would have to tell each other their free room, and all go by that of a quorum. A bank could then be held to half of what is left, which stops it sooner and the others later.

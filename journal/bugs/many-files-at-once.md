@@ -8,17 +8,18 @@ and the process ended with `OutOfMemoryError` on a heap of 2,816 MB. The manual 
 **Cause.** Every bound was for one bank, and none for the process.
 
 **Fix.** `Budget` bounds all holders together. A holder grows only while it leaves more free than it holds. A quarter of the heap
-is for work: requests by their real weight, pages, reports, and accepted operations until they are indexed. Three smaller parts
-give way without refusing anyone: the newest ids of the indexes (an eighth), and the batches kept for receipts and the frames
-for a slow node (a sixteenth each). The id filters on the heap now have one limit for the process, not one each.
+is for work: requests by their real weight, pages, reports, and accepted operations until they are indexed. Smaller parts
+stand apart, so that they cannot keep a bank from paying: the newest ids of the indexes and other banks' letters have an eighth each,
+and the batches kept for receipts, the frames for a slow node and the pages of chains a sixteenth each. The id filters on the heap now have one limit for the process, not one each.
 
-**What we missed at first.** We ran 250 banks on 500 MB, each with two callers that sent without pause. Three more causes each
+**What we missed at first.** We ran 250 banks on 500 MB, each with two callers that sent without pause. Four more causes each
 ended the process after requests and queues were bounded:
 
 | Load | Cause |
 |---|---|
 | Arrays with receipts | Each bank kept its last megabyte of batches, and their trees |
 | Arrays, with one member paused | Each bank queued up to 16 MB for that member |
+| A start with no indexes or backups | Each bank asked for up to five pages of its chain at once |
 | Arrays of 20,000 zeros | 40 KB became megabytes of explanations before they were charged |
 
 **Not chosen.** `SharedRoom`'s own test lets one taking pass the total. Two large requests could then leave nothing for anyone, so

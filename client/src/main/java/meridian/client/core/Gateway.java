@@ -28,6 +28,7 @@ import meridian.client.Rival;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.port.Environment;
+import meridian.client.core.port.Heap;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
 import meridian.client.core.trust.Floor;
@@ -334,7 +335,12 @@ public final class Gateway implements Receiver {
 
     /// The heap that it shares with the other gateways of its process, for work that no caller is charged for.
     public Budget budget() {
-        return environment.heap().queues();
+        return environment.heap().process().queues();
+    }
+
+    /// What it shares with the other gateways of its process.
+    public Heap.Budgets budgets() {
+        return environment.heap().process();
     }
 
     /// The proven ledger time of a certified block.

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import meridian.client.core.port.Heap;
 import meridian.client.store.RocksResources;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.flow.Budget;
@@ -20,11 +21,7 @@ public final class GatewayHost implements AutoCloseable {
 
     private final RocksResources resources = new RocksResources();
 
-    /// The rest is for what a process holds at rest, and for the collector.
-    private final Budget budget = new Budget(Runtime.getRuntime().maxMemory() / 4);
-
-    private final Budget queues = budget.downstream();
-    private final Budget caches = new Budget(Runtime.getRuntime().maxMemory() / 16);
+    private final Heap.Budgets budgets = Heap.Budgets.of(Runtime.getRuntime().maxMemory());
     private final Groups groups = new Groups();
     private final SharedChecks signatures = new SharedChecks(Ed25519.SCHEME);
     private final EvidenceThread evidence = new EvidenceThread(signatures);
@@ -45,7 +42,7 @@ public final class GatewayHost implements AutoCloseable {
         try {
             if (signers.isShutdown()) throw new IllegalStateException("the host is closed");
             var gateway = new HostedGateway(
-                    config, resources, groups, signatures, signers, evidence, queues, caches, undoing::push);
+                    config, resources, groups, signatures, signers, evidence, new Heap(budgets), undoing::push);
             gateways.removeIf(HostedGateway::hasClosed);
             gateways.add(gateway);
             return gateway;
@@ -59,7 +56,7 @@ public final class GatewayHost implements AutoCloseable {
 
     /// The heap that the gateways' queues take. A server around them charges its requests here too.
     public Budget budget() {
-        return budget;
+        return budgets.work();
     }
 
     /// Closes the gateways that are open, and does not wait for any that is being opened.

@@ -17,6 +17,7 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.client.core.port.Environment;
+import meridian.client.core.port.Heap;
 import meridian.client.day.BusinessDays;
 import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
@@ -30,7 +31,6 @@ import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
-import meridian.protocol.flow.Budget;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.RosterFile;
@@ -58,7 +58,6 @@ public final class HostedGateway implements AutoCloseable {
     private final SocketLoop loop;
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
-    private final Budget queues;
     private final HoldBook holds;
     private final DayBook days;
     private final List<Runnable> closers = new ArrayList<>();
@@ -79,11 +78,8 @@ public final class HostedGateway implements AutoCloseable {
             SignatureScheme scheme,
             Executor signers,
             EvidenceThread evidence,
-            Budget queues,
-            Budget caches,
+            Heap heap,
             Consumer<Runnable> ifItFails) {
-        this.queues = queues;
-        var heap = new Environment.Heap(queues, caches);
         closers.add(heap::close);
         tryOutKeys(config);
         var genesis = config.genesis();
@@ -137,11 +133,6 @@ public final class HostedGateway implements AutoCloseable {
         } catch (KeyUnavailableException _) {
             // It serves reads, and pays once the device is back.
         }
-    }
-
-    /// For other work of the process that goes on after its caller has left.
-    public Budget queues() {
-        return queues;
     }
 
     public Gateway gateway() {

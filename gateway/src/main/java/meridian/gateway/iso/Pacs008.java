@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import com.ctc.wstx.api.ReaderConfig;
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.stax.WstxInputFactory;
 import com.ctc.wstx.util.SymbolTable;
@@ -159,10 +160,19 @@ public final class Pacs008 {
             // The inherited version keeps the names of each document for the whole process, whatever their length.
             @Override
             public synchronized void updateSymbolTable(SymbolTable met) {}
+
+            @Override
+            public ReaderConfig createPrivateConfig() {
+                return getConfig()
+                        .createNonShared(
+                                new DocumentNames(super.createPrivateConfig().getSymbols()));
+            }
         };
         factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
         factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
         factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, 100);
+        // Those of one element, and the prefixes in force, are searched in turn.
+        factory.setProperty(WstxInputProperties.P_MAX_ATTRIBUTES_PER_ELEMENT, 100);
         factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, 1 << 20);
         factory.getConfig().doInternNsURIs(false);
         // Lazy parsing would report some errors later, and as unchecked exceptions.

@@ -25,9 +25,9 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.client.core.port.Environment;
+import meridian.client.core.port.Heap;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
-import meridian.protocol.flow.Budget;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -293,7 +293,7 @@ public final class SimGateway extends Host {
                 life.loop("signer")::post,
                 new CurrentConnections(),
                 index,
-                new Environment.Heap(Budget.unbounded(), Budget.unbounded()),
+                new Heap(Heap.Budgets.of(Long.MAX_VALUE)),
                 new WitnessPool(life.loop("evidence"), scheme),
                 machine.dice().fork());
         world.checker().banks().forgot(bank, name());

@@ -1,5 +1,6 @@
 package meridian.testkit.fuzz;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.fuzz.Samples.CONSORTIUM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.gateway.iso.Pacs008;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
@@ -45,6 +48,23 @@ class AlikeKeysTest {
                 agents(n -> spelt(n, "Aa", "BB")),
                 agents(n -> spelt(n, "Aa", "Ab")),
                 in -> AgentRegister.EMPTY.with(in.list(AgentRegister.MAX_ENTRIES, AgentEntry::read)));
+    }
+
+    @Test
+    void aMessageWithAlikeNamesIsNoHarderToRead() {
+        assertNoHarder(message("BB"), message("Ab"), in -> Pacs008.read(in.raw(in.remaining()), null, 1));
+    }
+
+    private static byte[] message(String one) {
+        String names = IntStream.range(0, 60_000)
+                .mapToObj(n -> "<" + spelt(n, "Aa", one) + "/>")
+                .collect(Collectors.joining());
+        return """
+                <Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><FIToFICstmrCdtTrf>
+                <GrpHdr><MsgId>1</MsgId><CreDtTm>2027-01-05T10:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+                <CdtTrfTxInf><PmtId><EndToEndId>1</EndToEndId></PmtId><IntrBkSttlmAmt Ccy='EUR'>1</IntrBkSttlmAmt>
+                <SplmtryData><Envlp>%s</Envlp></SplmtryData></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>
+                """.formatted(names).getBytes(UTF_8);
     }
 
     /// `HashMap` orders a crowded bin only by a class that is itself declared comparable to itself.

@@ -269,6 +269,24 @@ class InboxApiTest extends MessagesOverHttp {
         assertEquals(Set.of("ACSC paid_to_another_account", "RJCT id_reused"), heard);
     }
 
+    @Test
+    void aPayeeCanProveThatAnOfferedIdPaidAThirdBank() throws Exception {
+        UUID id = randomUUID();
+        offer("B01", fresh(transaction(id, "B01-38", "B02-38", "100")));
+        JsonNode offer = next("B02", "pacs.008", id);
+        ObjectNode other = Json.object()
+                .put("id", id.toString())
+                .put("from", "B01-38")
+                .put("to", "B03-38")
+                .put("amount", "1.00");
+        assertEquals("applied", post("B01", "/v1/transfers", other.toString()).field("status"));
+
+        JsonNode proof = proofOf(offer);
+
+        verifier().receipt(proof);
+        assertEquals("B03-38", Json.text(proof, "to"));
+    }
+
     /// Offers 100.00 for B02-8, and then pays by JSON under that offer's id and seal.
     private UUID payInstead(String to, String amount) throws Exception {
         UUID id = randomUUID();

@@ -14,6 +14,7 @@ import meridian.client.Answer;
 import meridian.client.ClientSettings;
 import meridian.client.Reasons;
 import meridian.protocol.act.Change;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Question;
@@ -55,6 +56,23 @@ class GatewayBacklogTest {
         assertTrue(copies.get() < 1.3 * MEMBERS * BACKLOG, copies + " copies");
         consortium.within(ofSeconds(3)).awaitAnswers(backlog);
         assertEquals(BACKLOG, bob.certifiedBalance());
+    }
+
+    @Test
+    void aWipedGatewayAsksForItsChainOnlyOnceItsProcessHasRoomForAPage() {
+        consortium.awaitCertificate(alice.pay(bob, 1));
+        bank.gateway().wipe();
+        bank.gateway().start();
+        Budget pages = bank.gateway().core().budgets().pages();
+        Budget.Claim neighbours = pages.newShare().newClaim();
+        neighbours.resize(pages.totalBytes());
+
+        consortium.runFor(ofSeconds(3));
+        assertEquals(0, bank.gateway().core().status().indexedBatches());
+
+        neighbours.release();
+        consortium.awaitCertificate(alice.pay(bob, 1));
+        consortium.await("the room is given back", () -> pages.heldBytes() == 0);
     }
 
     @Test

@@ -5,7 +5,6 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import meridian.client.ClientSettings;
 import meridian.protocol.crypto.SignatureScheme;
-import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
@@ -34,23 +33,6 @@ public record Environment(
         Heap heap,
         WitnessPool witnesses,
         RandomGenerator random) {
-    /// A gateway's shares of its process's heap.
-    ///
-    /// @param queues the process's, for all work that goes on after its caller has left
-    /// @param queue for the operations that it has accepted and not yet indexed
-    /// @param cache for what it keeps only to save a question
-    public record Heap(Budget queues, Budget.Share queue, Budget.Share cache) implements AutoCloseable {
-        public Heap(Budget queues, Budget caches) {
-            this(queues, queues.newShare(), caches.newShare());
-        }
-
-        @Override
-        public void close() {
-            queue.close();
-            cache.close();
-        }
-    }
-
     /// For logs.
     public String bankName() {
         return roster.nameOfBank(bank);

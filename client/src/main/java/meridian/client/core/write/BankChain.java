@@ -72,6 +72,7 @@ public final class BankChain {
     private long shownHeight;
     private ChainHead shownHead = ChainHead.EMPTY;
     private int unindexedOperations;
+    private int unindexedPulled;
     private boolean pulling;
     private long nextPullNanos;
     private int generation;
@@ -178,10 +179,12 @@ public final class BankChain {
         int weight = Math.max(1, link.batch().count());
         if (unindexedOperations == 0) indexedNanos = loop.nanoTime();
         unindexedOperations += weight;
+        if (!own) unindexedPulled += weight;
         var addition = new GatewayStore.Addition(
                 marker, link.batch().operations(), link.outcomes().codes().array(), result.firstIndex(), own);
         whenStored(environment.store().add(addition), _ -> {
             unindexedOperations -= weight;
+            if (!own) unindexedPulled -= weight;
             indexedNanos = loop.nanoTime();
             indexedHeight = result.height();
             indexed.run();
@@ -221,7 +224,7 @@ public final class BankChain {
         headSeen = false;
         shownHeight = 0;
         shownHead = ChainHead.EMPTY;
-        unindexedOperations = 0;
+        unindexedOperations = unindexedPulled = 0;
         doubtedBelow = 0;
         indexedHeight = 0;
         isClearing = false;
@@ -279,15 +282,18 @@ public final class BankChain {
 
     /// Pulls what is known to be missing, no faster than the index takes it.
     void catchUp() {
+        pages.charge(pulling, unindexedPulled);
         boolean indexKeepsUp = unindexedOperations <= environment.settings().maxQueuedOperations();
-        if (mayPull() && length() < knownLength && indexKeepsUp) pull(pages.next(marker, route()));
+        if (mayPull() && length() < knownLength && indexKeepsUp && pages.hasRoom()) pull(pages.next(marker, route()));
     }
 
     /// Asks the members whether there is more, in case a push was lost.
     void probe() {
         long briefNanos = environment.settings().resendAfter().toNanos();
         long timeoutNanos = length() < knownLength ? ChainPages.TIMEOUT_NANOS : briefNanos;
-        if (mayPull()) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
+        // A writer lacks only what it has in flight, which is charged already.
+        boolean needsRoom = listener.isOpening() && (!headSeen || length() < knownLength);
+        if (mayPull() && (!needsRoom || pages.hasRoom())) pull(pages.after(marker, Nodes.Route.MEMBERS, timeoutNanos));
     }
 
     private void vouchedAt(long height) {
@@ -306,6 +312,7 @@ public final class BankChain {
 
     private void pull(CompletableFuture<Page> coming) {
         pulling = true;
+        pages.charge(true, unindexedPulled);
         int restartsBefore = restarts;
         long headsBefore = headsSeen;
         long askedNanos = loop.nanoTime();
@@ -315,6 +322,7 @@ public final class BankChain {
                 pages.waitedInVain(loop.nanoTime() - askedNanos);
             if (page != null && restarts == restartsBefore && !isRepairing) take(page);
             else nextPullNanos = loop.nanoTime() + failures.failed();
+            pages.charge(pulling, unindexedPulled);
         }));
     }
 

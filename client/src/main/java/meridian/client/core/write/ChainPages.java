@@ -8,6 +8,8 @@ import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore.Marker;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.Queries;
+import meridian.protocol.chain.Limits;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.message.Question;
@@ -26,6 +28,8 @@ final class ChainPages {
 
     private static final long LONGEST_TIMEOUT_NANOS = 64 * TIMEOUT_NANOS;
     private static final int MOST_AHEAD = 4;
+    private static final long BYTES_OF_A_PAGE = Finding.Chain.PAGE_BYTES + Limits.BATCH_BYTES;
+    private static final long BYTES_OF_AN_OPERATION = 50;
 
     /// Consecutive applied batches, the last of which the certificate vouches for.
     record Page(List<Link> links, Certificate<Commit> certificate) {
@@ -39,11 +43,23 @@ final class ChainPages {
     private final Environment environment;
     private final Queries queries;
     private final Deque<Guess> ahead = new ArrayDeque<>();
+    private final Budget.Claim heap;
     private long patienceNanos = TIMEOUT_NANOS;
 
     ChainPages(Environment environment, Queries queries) {
         this.environment = environment;
         this.queries = queries;
+        heap = environment.heap().pages().newClaim();
+    }
+
+    /// Whether the process has room for one more page. Those that were asked for ahead must be reached in any case.
+    boolean hasRoom() {
+        return !ahead.isEmpty() || heap.share().hasRoomFor(BYTES_OF_A_PAGE);
+    }
+
+    void charge(boolean isPulling, long unindexedOperations) {
+        heap.resize(
+                (ahead.size() + (isPulling ? 1 : 0)) * BYTES_OF_A_PAGE + unindexedOperations * BYTES_OF_AN_OPERATION);
     }
 
     /// The page that begins just after the marker.
@@ -63,7 +79,7 @@ final class ChainPages {
         long wanted = Math.min(MOST_AHEAD, missingBatches / taken.links.size() - 1);
         if (missingBatches == 0) forget();
         long strideHeights = Math.max(1, taken.heights() * 7 / 8);
-        while (ahead.size() < wanted) {
+        while (ahead.size() < wanted && heap.share().hasRoomFor(2 * BYTES_OF_A_PAGE) && heap.tryGrow(BYTES_OF_A_PAGE)) {
             long from = Math.max(marker.height() + 1, ahead.isEmpty() ? 0 : ahead.getLast().fromHeight + strideHeights);
             var question = new Question.Chain(marker.head().sequence(), from);
             ahead.add(new Guess(from, ask(question, route, patienceNanos, Long.MAX_VALUE)));
