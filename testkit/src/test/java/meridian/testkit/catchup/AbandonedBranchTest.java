@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.ClientMessage;
@@ -23,6 +24,7 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Salvage;
 import meridian.replica.storage.EpochLog;
 import meridian.testkit.simulation.Consortium;
@@ -95,6 +97,7 @@ class AbandonedBranchTest {
         assertEquals(!hasVoted, before.equals(absent.replica().orderingReport().votingKey()));
     }
 
+    /// Its bank has not signed, and its last news is a certificate of the other branch.
     @Test
     void aNodeThatVotedInVoidedEpochsFollowsPastItsOldHeight() {
         swapOnTheOtherBranch();
@@ -107,11 +110,27 @@ class AbandonedBranchTest {
         other.awaitService();
         branches.holdCeremony();
         SimNode absent = branches.carryOver(0);
+        absent.abstain(Abstention.NONE);
+        absent.kill();
+        other.runFor(ofSeconds(2));
+        var last = requireNonNull(
+                other.leader().replica().follower().blocks().holdings().newest());
         kept.startTraffic(15);
-        kept.await("a greater height", () -> kept.height() > other.height());
+        kept.runFor(other.now());
+        var isPaused = new AtomicBoolean(true);
+        kept.network().alter(sent -> {
+            if (!sent.isTo(absent)) return List.of(sent.message());
+            if (!isPaused.get()) return sent.carries(FollowMessage.class) ? List.of(sent.message()) : List.of();
+            return sent.carries(Offer.class) ? List.of(new Offer(List.of(), last, List.of(), null)) : List.of();
+        });
 
         absent.expectFence();
         absent.start();
+        kept.await(
+                "its target",
+                () -> absent.replica().catchup().status().targetHeight()
+                        == last.statement().height());
+        isPaused.set(false);
 
         branches.assertFollows(absent);
     }
