@@ -12,6 +12,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,22 @@ class DiskTest {
             return standby.replica().follower().blocks().holdings().damageCount() > 0;
         });
         awaitWholeChain(consortium, standby);
+    }
+
+    @Test
+    @KnownBug("the data disk failed: Input/output error")
+    void anUnreadableSectorAmongOldBlocksStopsNoNode() {
+        Consortium consortium = plan(23).standbys(1).start();
+        SimNode standby = consortium.node("standby-1");
+        advance(consortium, 100);
+        standby.disk()
+                .spoilSector("blocks/"
+                        + standby.disk().disk().folder("blocks").list().getFirst());
+        standby.expectToStop();
+
+        var _ = consortium.runUntil(ofSeconds(60), () -> !standby.isUp());
+
+        ExpectedFailure.promise(() -> assertTrue(standby.isUp(), standby.stopCause()));
     }
 
     @Test

@@ -4,12 +4,16 @@ import static java.time.Duration.ofSeconds;
 import static meridian.protocol.vote.Vote.Kind.NOTARIZE;
 import static meridian.testkit.evidence.Members.result;
 import static meridian.testkit.evidence.Members.signed;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.vote.Outcome;
 import meridian.protocol.vote.Vote;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.evidence.Witnesses.Party;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +23,24 @@ class LimitsOfProofsTest {
     private final Party one = world.node("core-4", List.of(), "core-6");
     private final Party two = world.node("core-6", List.of(), "core-4");
 
-    /// No other member signs either vote, and the signer sends more than it is allowed.
     @Test
     void aFloodThatHidesItsSignersOwnPairHidesNoOtherMembers() {
+        twoCheatAndOneOfThemFloods();
+
+        assertTrue(one.findings().contains("core-5 two_blocks"), one.findings().toString());
+    }
+
+    @Test
+    @KnownBug("only [core-5 two_blocks]")
+    void aFloodDoesNotHideItsSignersOwnPair() {
+        twoCheatAndOneOfThemFloods();
+
+        ExpectedFailure.promise(
+                () -> assertTrue(one.findings().contains("core-3 two_blocks"), "only " + one.findings()));
+    }
+
+    /// No other member signs either vote, and the signer sends more than it is allowed.
+    private void twoCheatAndOneOfThemFloods() {
         decideUpTo(5);
         for (int height = 7; height < 1000; height++) {
             one.sees(signed(new Vote(NOTARIZE, 1, 50, height, Hash.ZERO), 2));
@@ -34,7 +53,6 @@ class LimitsOfProofsTest {
         two.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(4, 4, 4, 4)), 4));
 
         world.pass(ofSeconds(30));
-        assertTrue(one.findings().contains("core-5 two_blocks"), one.findings().toString());
     }
 
     /// It takes 2f+1 liars, so that no signer of the early certificate keeps the headers that would trace it.
@@ -56,5 +74,30 @@ class LimitsOfProofsTest {
         for (Party party : List.of(one, two)) {
             for (int height = 1; height <= last; height++) party.witness.settled(result(height), 1);
         }
+    }
+
+    @Test
+    void aVoteThatOnePartySawOutlivesItsRestartSecondsLater() {
+        assertProvedAfterARestart(ofSeconds(3));
+    }
+
+    @Test
+    @KnownBug("nobody is charged")
+    void andOneThatFollowsAtOnce() {
+        assertProvedAfterARestart(Duration.ofMillis(100));
+    }
+
+    private void assertProvedAfterARestart(Duration untilRestart) {
+        decideUpTo(5);
+        one.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(1, 1, 1, 1)), 2));
+        world.pass(untilRestart);
+        one.cutOff = true;
+        Party restarted = world.node("core-4", List.of(), "core-6");
+        restarted.pages.putAll(one.pages);
+        restarted.witness.settled(result(5), 1);
+        two.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(2, 2, 2, 2)), 2));
+        world.pass(ofSeconds(30));
+
+        ExpectedFailure.promise(() -> assertEquals(List.of("core-3 two_blocks"), two.findings(), "nobody is charged"));
     }
 }

@@ -2,8 +2,11 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import meridian.replica.follower.FollowerSettings;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Simulation;
@@ -36,6 +39,18 @@ class BlackoutTest {
         Plots.assertServes(afterABlackout(12 * USUAL_WORK, 24));
     }
 
+    /// Without one it restarts from its genesis, which is far slower with many accounts. That time is not simulated.
+    @Test
+    @KnownBug("it has no snapshot")
+    void aYoungLedgerHasASnapshotToRestartFrom() {
+        Consortium consortium = withSnapshotsEvery(USUAL_WORK);
+        Plots.assertServes(consortium);
+        consortium.runFor(Plots.PROMISED);
+
+        var snapshots = consortium.leader().replica().follower().snapshots().offers();
+        ExpectedFailure.promise(() -> assertFalse(snapshots.isEmpty(), "it has no snapshot"));
+    }
+
     /// The quorum forms at each point of an opener's rounds of questions, and two members stay without a state.
     @ParameterizedTest
     @ValueSource(ints = {1, 700, 1400, 2100, 2800, 3500, 4200, 4900, 5600, 6300, 7000, 7700})
@@ -64,11 +79,7 @@ class BlackoutTest {
 
     /// On twelve shared cores, cold members took about 5 ms to replay each small block.
     private static Consortium afterABlackout(long snapshotWork, int afterSeconds) {
-        Consortium consortium = Simulation.withSeed(1)
-                .cores(4)
-                .banks(2)
-                .tuned(tuning -> tuning.with(tuning.follower().withSizes(snapshotWork, 1, 16 << 10)))
-                .start();
+        Consortium consortium = withSnapshotsEvery(snapshotWork);
         var traffic = consortium.startTraffic(100);
         consortium.runFor(ofSeconds(afterSeconds));
         traffic.stop();
@@ -78,5 +89,13 @@ class BlackoutTest {
         consortium.members().forEach(member -> member.limitCores(1, cold));
         consortium.members().forEach(Host::start);
         return consortium;
+    }
+
+    private static Consortium withSnapshotsEvery(long snapshotWork) {
+        return Simulation.withSeed(1)
+                .cores(4)
+                .banks(2)
+                .tuned(tuning -> tuning.with(tuning.follower().withSizes(snapshotWork, 1, 16 << 10)))
+                .start();
     }
 }

@@ -27,6 +27,8 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Backing;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -62,13 +64,29 @@ class CeremonyTest {
         SimBank bank = young.bank(0);
         young.awaitCertificate(bank.account(0).pay(bank.account(1), 1));
         young.runFor(ofMillis(30));
-        young.hosts().forEach(Host::kill);
-        young.nodes().forEach(node -> node.disk().loseAllUnsynced());
-        young.members().subList(0, 2).forEach(SimNode::wipe);
+        loseTwoDisksInAPowerCut(young);
 
         assertTrue(new Ceremony(young, young.newDice()).hold());
 
         young.awaitService();
+    }
+
+    @Test
+    @KnownBug("has no certificate for its last block")
+    void soCanOneWhoseFirstBlockNoNodeHasSynced() {
+        Consortium young = Simulation.withSeed(1).found();
+        young.startAll();
+        young.await("the first certificate", () -> young.height() > 0);
+        loseTwoDisksInAPowerCut(young);
+        var ceremony = new Ceremony(young, young.newDice());
+
+        ExpectedFailure.promise(() -> assertTrue(ceremony.hold()));
+    }
+
+    private static void loseTwoDisksInAPowerCut(Consortium young) {
+        young.hosts().forEach(Host::kill);
+        young.nodes().forEach(node -> node.disk().loseAllUnsynced());
+        young.members().subList(0, 2).forEach(SimNode::wipe);
     }
 
     /// As with the signing records of release 1.0.0, which hold no proofs. A COMMIT leaves before it is recorded.

@@ -32,9 +32,9 @@ class KnownCapacityTest {
     /// A member sends 100 MiB/s to those who catch up. Here that is a thousand times less, and the load stands for
     /// a thousand times more.
     @Test
-    @KnownBug("it to be level")
+    @KnownBug("it is still behind")
     void aRestartedMemberCatchesUpAtAnyRateThatTheOthersSustain() {
-        ExpectedFailure.promise(() -> restartAMemberUnder(4000));
+        restartAMemberUnder(4000);
     }
 
     @Test
@@ -140,7 +140,9 @@ class KnownCapacityTest {
         consortium.runFor(ofSeconds(5));
         member.start();
 
-        consortium.within(ofSeconds(15)).await("it to be level", () -> member.height() >= consortium.height() - 2);
+        boolean isLevel = consortium.runUntil(ofSeconds(15), () -> member.height() >= consortium.height() - 2);
+        assertTrue(member.isUp());
+        ExpectedFailure.promise(() -> assertTrue(isLevel, "it is still behind"));
     }
 
     private static FollowerSettings withBulkPace(FollowerSettings usual, long bytesPerSecond) {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,8 @@ import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Role;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Equivocator;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -24,44 +27,20 @@ import org.junit.jupiter.api.Test;
 class LimitsOfOrderingTest {
     @Test
     void aViewWhoseProposerSignedTwoBranchesWaitsOnlyUntilOneMoreMemberReturns() {
-        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
-        List<SimNode> members = consortium.members();
-        consortium.runFor(ofMillis(250));
-        consortium
-                .network()
-                .drop(sent -> sent.message() instanceof Voted(var vote)
-                        && vote.statement().view() == 1);
-        members.getFirst().corrupt(new Equivocator());
-        var _ = consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
-        consortium.runFor(ofMillis(30));
-        members.get(3).kill();
+        Consortium consortium = withTwoBranchesAndTheLastMemberDown();
         long height = consortium.height();
         consortium.runFor(Plots.PROMISED);
         assertEquals(height, consortium.height(), "either branch may have a certificate");
 
-        members.get(3).start();
+        consortium.members().get(3).start();
 
         Plots.assertServes(consortium);
     }
 
     @Test
     void anOutageInsideASwapEndsOnceBothCommitteesHaveAQuorum() {
-        Consortium consortium = Simulation.withSeed(1)
-                .cores(7)
-                .standbys(1)
-                .banks(2)
-                .sites(4)
-                .parameter(Parameter.SILENCE_MILLIS, 1000)
-                .start();
-        List<SimNode> members = consortium.members();
-        var endings = new ArrayList<Committed>();
-        consortium.network().tap((_, message) -> {
-            if (message instanceof Committed it && it.commit().statement().endsEpoch()) endings.add(it);
-        });
-        members.getFirst().kill();
-        consortium.await("the epoch's last block", () -> !endings.isEmpty());
-        consortium.nodes().forEach(Host::cutPower);
-        consortium.runFor(ofSeconds(3));
+        Consortium consortium = afterAPowerCutInsideASwap();
+        List<SimNode> members = consortium.nodes().subList(0, 7);
 
         members.subList(3, 7).forEach(Host::start);
         consortium.node("standby-1").start();
@@ -138,5 +117,66 @@ class LimitsOfOrderingTest {
         consortium.runFor(ofSeconds(5));
 
         Plots.assertServes(consortium);
+    }
+
+    @Test
+    @KnownBug("no view has opened")
+    void aQuorumOpensAViewAfterAProposerSignedTwoBranches() {
+        Consortium consortium = withTwoBranchesAndTheLastMemberDown();
+        consortium.members().getFirst().reform();
+
+        assertResumes(consortium, "no view has opened");
+    }
+
+    /// The member that was leaving is one of the five, and its successor stays down.
+    @Test
+    @KnownBug("five of the seven are up")
+    void aQuorumOfTheOldCommitteeEndsAnOutageInsideASwap() {
+        Consortium consortium = afterAPowerCutInsideASwap();
+        consortium.nodes().subList(0, 5).forEach(Host::start);
+
+        assertResumes(consortium, "five of the seven are up");
+    }
+
+    private static void assertResumes(Consortium consortium, String otherwise) {
+        long height = consortium.height();
+        boolean resumes = consortium.runUntil(Plots.PROMISED, () -> consortium.height() > height + 5);
+        ExpectedFailure.promise(() -> assertTrue(resumes, otherwise));
+    }
+
+    private static Consortium withTwoBranchesAndTheLastMemberDown() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        List<SimNode> members = consortium.members();
+        consortium.runFor(ofMillis(250));
+        consortium
+                .network()
+                .drop(sent -> sent.message() instanceof Voted(var vote)
+                        && vote.statement().view() == 1);
+        members.getFirst().corrupt(new Equivocator());
+        var _ = consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
+        consortium.runFor(ofMillis(30));
+        members.get(3).kill();
+        return consortium;
+    }
+
+    /// The first member is being replaced.
+    private static Consortium afterAPowerCutInsideASwap() {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(7)
+                .standbys(1)
+                .banks(2)
+                .sites(4)
+                .parameter(Parameter.SILENCE_MILLIS, 1000)
+                .start();
+        List<SimNode> members = consortium.members();
+        var endings = new ArrayList<Committed>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Committed it && it.commit().statement().endsEpoch()) endings.add(it);
+        });
+        members.getFirst().kill();
+        consortium.await("the epoch's last block", () -> !endings.isEmpty());
+        consortium.nodes().forEach(Host::cutPower);
+        consortium.runFor(ofSeconds(3));
+        return consortium;
     }
 }

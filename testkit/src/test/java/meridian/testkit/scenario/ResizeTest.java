@@ -14,6 +14,8 @@ import meridian.protocol.act.Proposal;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.membership.Membership;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Whisperer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -91,7 +93,35 @@ class ResizeTest {
         assertTrue(Collections.disjoint(dark, consortium.members()));
     }
 
-    private static void order(Consortium consortium, int seats) {
+    @Test
+    void fourSeatsBecomeTen() {
+        assertGoesOnWith(Simulation.withSeed(1).standbys(6).start(), 10);
+    }
+
+    /// As behind firewalls that are open only towards the members.
+    @Test
+    @KnownBug("the ledger has stopped")
+    void growthSeatsNoStandbysThatCannotReachEachOther() {
+        var consortium = Simulation.withSeed(1).standbys(6).start();
+        List<SimNode> standbys = consortium.nodes(Role.STANDBY);
+        consortium.network().drop(Plots.fromAnyOf(standbys).and(Plots.toAnyOf(standbys)));
+
+        assertGoesOnWith(consortium, 10);
+    }
+
+    /// Orders so many seats on a ledger that works. The order may be carried out, or wait.
+    static void assertGoesOnWith(Consortium consortium, int seats) {
+        Plots.assertServes(consortium);
+        order(consortium, seats);
+        var _ = consortium.runUntil(Plots.PROMISED, () -> consortium.committee().size() == seats);
+        consortium.runFor(ofSeconds(1));
+        long height = consortium.height();
+        boolean goesOn = consortium.runUntil(Plots.PROMISED, () -> consortium.height() > height);
+
+        ExpectedFailure.promise(() -> assertTrue(goesOn, "the ledger has stopped with " + consortium.members()));
+    }
+
+    static void order(Consortium consortium, int seats) {
         long ledgerMillis =
                 consortium.chain().commitAt(consortium.chain().height()).timeMillis();
         var proposal = new Proposal(seats, ledgerMillis + 60_000, new Change.Resize(seats));

@@ -19,6 +19,9 @@ final class Inode {
     private final List<Change> unsynced = new ArrayList<>();
     private Content visible;
 
+    /// Negative if every sector can be read.
+    private int badOffset = -1;
+
     Inode(Content synced) {
         durable = synced;
         visible = synced.copy();
@@ -28,9 +31,19 @@ final class Inode {
         return visible;
     }
 
+    void read(long offset, ByteBuffer into) {
+        if (offset <= badOffset && badOffset < offset + into.remaining()) throw Volume.failure("Input/output error");
+        visible.read(offset, into);
+    }
+
+    void spoilMiddleSector() {
+        badOffset = visible.size() / 2;
+    }
+
     void write(int offset, ByteBuffer from) {
         var bytes = new byte[from.remaining()];
         from.get(bytes);
+        if (offset <= badOffset && badOffset < offset + bytes.length) badOffset = -1;
         if (bytes.length > 0) change(new Write(offset, bytes));
     }
 

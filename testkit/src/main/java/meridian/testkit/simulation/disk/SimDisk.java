@@ -89,7 +89,7 @@ final class SimDisk implements Disk {
         public void read(long offset, ByteBuffer into) {
             if (offset < 0) throw new IllegalArgumentException("a read at " + offset);
             charge(into.remaining());
-            file().visible().read(offset, into);
+            file().read(offset, into);
         }
 
         @Override

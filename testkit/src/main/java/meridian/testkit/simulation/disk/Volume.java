@@ -77,6 +77,13 @@ public final class Volume {
         return !candidates.isEmpty();
     }
 
+    /// Makes reads of this file's middle fail, until that place is written again.
+    public void spoilSector(String path) {
+        root.forEachFile("", (name, file) -> {
+            if (name.equals(path)) file.spoilMiddleSector();
+        });
+    }
+
     public List<String> paths() {
         var paths = new ArrayList<String>();
         root.forEachFile("", (name, _) -> paths.add(name));

@@ -1,0 +1,68 @@
+package meridian.testkit.http;
+
+import static java.util.UUID.randomUUID;
+import static meridian.testkit.iso.IsoDocuments.account;
+import static meridian.testkit.iso.IsoDocuments.pacs008;
+import static meridian.testkit.iso.IsoDocuments.transaction;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Instant;
+import java.util.UUID;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
+import org.junit.jupiter.api.Test;
+
+/// Returns, status requests and offers that still get another answer than they should.
+class KnownFollowUpsApiTest extends FollowUpsOverHttp {
+    @Test
+    @KnownBug("but was: <ACSC>")
+    void aReturnOfAnOfferIsNotPaidIfItNamesARecipientThatNoDirectoryHas() throws Exception {
+        UUID id = randomUUID();
+        String offer = pacs008("M", transaction(id, "B01-1", "B02-1", "2"))
+                .replace(STAMP, Instant.now().toString());
+        assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
+        String stranger = tag("RtrChain", tag("CdtrAcct", tag("Id", account("4711"))));
+
+        String status = send("B02", pacs004("M", part("R", id, "1", stranger)));
+
+        ExpectedFailure.promise(() -> assertEquals("PDNG unknown_account", status));
+    }
+
+    @Test
+    @KnownBug("but was: <ACSC>")
+    void aReturnIsNotPaidIfOnlyItsUetrFits() throws Exception {
+        UUID id = randomUUID();
+        assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T", 2, "5")));
+
+        String status = send("B02", pacs004("M", part("R", tag("OrgnlEndToEndId", "another") + quote(id), "1")));
+
+        ExpectedFailure.promise(() -> assertEquals("PDNG conflicting_identifiers", status));
+    }
+
+    @Test
+    @KnownBug("but was: <PDNG ambiguous_original>")
+    void anAnnouncementStaysRejectedOnceItsCoverIsPaid() throws Exception {
+        UUID id = randomUUID();
+        assertEquals(
+                "RJCT AG03", sendUnasked("B03", withBothNames(id, "C", 3, "8").replace("CLRG", "COVE")));
+        assertEquals("ACSC", send("B03", pacs009(id, "B03-3")));
+
+        String status = send(
+                "B03",
+                pacs028(tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlMsgNmId", "pacs.008.001.08"))
+                        + quote(id)));
+
+        ExpectedFailure.promise(() -> assertEquals("RJCT AG03", status));
+    }
+
+    @Test
+    @KnownBug("but was: <RJCT AM05>")
+    void aThirdBanksCentUnderItsUetrHasNoPaymentRejected() throws Exception {
+        String real = pacs009(randomUUID(), "B03-4");
+        assertEquals("ACSC", send("B01", real.replace("B03", "B01").replace(">8<", ">0.01<")));
+
+        String status = send("B03", real);
+
+        ExpectedFailure.promise(() -> assertEquals("ACSC", status));
+    }
+}

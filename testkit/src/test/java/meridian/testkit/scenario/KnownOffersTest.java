@@ -1,0 +1,89 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.simulation.OfferTraffic.PAYEE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Message;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
+import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
+import org.junit.jupiter.api.Test;
+
+/// Accepted offers that still wait, or are rejected, with no need.
+class KnownOffersTest {
+    private final Correspondents banks = new Correspondents();
+    private final Consortium consortium = banks.consortium;
+
+    @Test
+    void anAcceptedOfferOutlivesAShortOutage() {
+        assertPaidAfterAnOutageOf(ofMillis(500));
+    }
+
+    @Test
+    @KnownBug("deadline_passed")
+    void andAnyOtherThatEndsBeforeItsDeadline() {
+        assertPaidAfterAnOutageOf(ofMillis(3500));
+    }
+
+    @Test
+    void anAcceptanceTakesEffectAtOnce() {
+        assertPaidAtOnceAt(warmPayee());
+    }
+
+    @Test
+    @KnownBug("the acceptance is held back")
+    void alsoAtANewWriter() {
+        var _ = warmPayee();
+        SimGateway spare = consortium.bank(PAYEE).addSpare();
+        var _ = banks.peek(spare);
+        consortium.runFor(ofSeconds(4));
+        consortium.bank(PAYEE).switchTo(spare);
+        consortium.await("the takeover", () -> spare.takeovers() > 0);
+
+        assertPaidAtOnceAt(spare);
+    }
+
+    private SimGateway warmPayee() {
+        var _ = banks.paid(1);
+        return banks.payee;
+    }
+
+    private void assertPaidAtOnceAt(SimGateway writer) {
+        banks.systems.judge(writer, banks.offered(5), "");
+        Duration judged = consortium.now();
+        consortium.await("the payment", () -> banks.systems.agreement().isPaid(Correspondents.offerOf(5)));
+
+        long millis = consortium.now().minus(judged).toMillis();
+        ExpectedFailure.promise(() -> assertTrue(millis < 1000, "the acceptance is held back for " + millis + " ms"));
+    }
+
+    private void assertPaidAfterAnOutageOf(Duration outage) {
+        SimGateway payee = warmPayee();
+        Ticket ticket = banks.offered(5);
+        banks.systems.judge(payee, ticket, "");
+        var transfers = new ArrayList<Message>();
+        consortium.network().tap((machine, message) -> {
+            if (machine.equals(banks.payer.name()) && message instanceof ClientMessage.Submit) transfers.add(message);
+        });
+        consortium.await("the payer's transfer", () -> !transfers.isEmpty());
+        consortium.members().forEach(SimNode::kill);
+        consortium.runFor(outage);
+        consortium.members().forEach(SimNode::start);
+        Plots.assertServes(consortium);
+        assertTrue(consortium.chain().commitAt(consortium.height()).timeMillis() < ticket.deadlineMs());
+
+        var offer = Correspondents.offerOf(5);
+        Verdict status = banks.send(banks.payer, offer, banks.systems.pacs008(offer, PAYEE, 5));
+        ExpectedFailure.promise(() -> assertEquals(Verdict.PAID, status));
+    }
+}
