@@ -9,6 +9,8 @@
 **Fix.** `ACSC` waits for two disks or the acknowledgement. The sender knocks, so a bank that has never polled stores the message too. After half a second it also asks its own bank's other gateways,
 which keep and deliver a copy. Without them, a receiver that is down or unwilling could hold a paid return at `PDNG`.
 
+**What failed.** At first a gateway ignored its own parcels, so as not to count its disk twice. That stopped offers to its own bank, which `InboxApiTest` showed. It now reads them, and counts no copy from itself.
+
 **Cost.** If neither the receiver nor another gateway of the sender is listening, a paid return is `PDNG` with `message_not_saved` until one is. A knock reaches only a bank's writer, so a spare helps only once it has used messages.
 The message still runs out after seven days with no acknowledgement, which bounds the disk that another bank can fill. A resend delivers it again.
 

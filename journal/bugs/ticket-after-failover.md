@@ -7,6 +7,7 @@
 **Cause.** Only a running exchange answers an inquiry, and an inquiry did not knock. The seeds could not see it, since they started an exchange at every writer.
 
 **Fix.** An inquiry knocks. A knock's time is now read from one clock: a pacs.009 gave a ledger time, which was compared with the gateway's own.
+A woken gateway with another salt secret still did not know the voucher, so it now looks for the bank's deposit first.
 
 **Cost.** A woken gateway reads its feed, and listens for ten minutes.
 

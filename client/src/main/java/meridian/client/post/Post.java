@@ -120,6 +120,11 @@ public final class Post {
         return correspondent(bank).isBehind();
     }
 
+    /// Letters to its own bank reach this gateway too.
+    public boolean isToItself(Line line) {
+        return key != null && line.card().box() == key.card().box();
+    }
+
     public void withdraw(int bank, Letter letter) {
         if (correspondent(bank).withdraw(letter)) standingBytes -= letter.weight();
     }
@@ -139,8 +144,6 @@ public final class Post {
 
     private void receive(Peer.Node relay, Carry carry) {
         if (key == null || !gateway.hasProvenRoster() || !gateway.roster().hasBank(carry.bank())) return;
-        // A call to the gateways of its own bank reaches this one too.
-        if (carry.fromBox() == key.card().box()) return;
         Correspondent from = correspondent(carry.bank());
         try {
             switch (Reader.decode(carry.parcel().array(), Parcel.VARIANTS::read)) {

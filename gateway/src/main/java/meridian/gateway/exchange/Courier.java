@@ -93,6 +93,7 @@ public final class Courier {
         CompletableFuture<Boolean> saving;
 
         Reach reach = Reach.NOT_REACHED;
+        boolean isAtAnotherBank;
         /// On the disk of another gateway of this bank.
         boolean isCopied;
         boolean seeksDisk;
@@ -113,7 +114,7 @@ public final class Courier {
 
         /// Whether its sender can be given a final answer.
         boolean isSafe() {
-            int disks = (saving.getNow(false) ? 1 : 0) + (reach == Reach.IN_INBOX ? 1 : 0) + (isCopied ? 1 : 0);
+            int disks = (saving.getNow(false) ? 1 : 0) + (isAtAnotherBank ? 1 : 0) + (isCopied ? 1 : 0);
             return reach == Reach.TAKEN || (item.side() == Side.PAID && disks >= 2);
         }
 
@@ -224,10 +225,12 @@ public final class Courier {
         return reach.thenApply(reached -> new Sent(name.ref, reached));
     }
 
-    void noted(int from, Note.Noted noted) {
-        Errand errand = errands.get(new Name(from, noted.ref()));
+    void noted(Line from, Note.Noted noted) {
+        Errand errand = errands.get(new Name(from.bank(), noted.ref()));
         if (errand == null || (noted.reach() != Reach.IN_INBOX && noted.reach() != Reach.TAKEN)) return;
         errand.reach = noted.reach();
+        if (from.bank() != gateway.bank()) errand.isAtAnotherBank = true;
+        else errand.isCopied |= !post.isToItself(from);
         errand.review();
         if (errand.reach != Reach.TAKEN) return;
         end(errand);
@@ -237,7 +240,9 @@ public final class Courier {
 
     /// Takes on a message of another gateway of this bank, and delivers it too.
     void copy(Line from, Note.Copy copy) {
-        if (from.bank() != gateway.bank() || copy.notice().paid() == null) return;
+        if (from.bank() != gateway.bank()
+                || post.isToItself(from)
+                || copy.notice().paid() == null) return;
         var name = new Name(copy.receiver(), copy.notice().ref(gateway.bank()));
         var saving = taken.contains(name) ? completedFuture(true) : send(name, copy.notice()).saving;
         var _ = saving.thenAccept(isSaved -> {

@@ -88,6 +88,10 @@ final class Desk implements Credits.Listener {
     private final Map<Integer, Inquiries> inquiries = new LinkedHashMap<>();
     private final Post post;
     private long reviewedNanos;
+    /// The register of agents is no older than this.
+    private long confirmedNanos;
+
+    private boolean isConfirming;
 
     /// @param translator by the present directory and register. It may throw an [UnavailableException]
     Desk(
@@ -112,7 +116,7 @@ final class Desk implements Credits.Listener {
         this.unreadable = unreadable;
         room = new Room(gateway, MAX_BYTES, heap);
         outcomes = new Outcomes(gateway, loop, tray, spool, this::isRetold);
-        reviewedNanos = loop.nanoTime() - REVIEW_NANOS;
+        reviewedNanos = confirmedNanos = loop.nanoTime() - REVIEW_NANOS;
     }
 
     void start() {
@@ -286,7 +290,7 @@ final class Desk implements Credits.Listener {
         Payment read = translated(offer);
         if (read == null) return;
         if (read.payerBank() != offer.ticket.payer() || read.payeeBank() != gateway.bank()) {
-            if (loop.nanoTime() - offer.arrivedNanos > NEWS_NANOS)
+            if (loop.nanoTime() - offer.arrivedNanos > NEWS_NANOS && isRegisterNewerThan(offer))
                 refuse(offer, read.payeeBank() == gateway.bank() ? "DNOR" : "CNOR");
             return;
         }
@@ -299,6 +303,20 @@ final class Desk implements Credits.Listener {
                     () -> offer.wasHandedOut = true);
         }
         answer(offer);
+    }
+
+    /// If not, it will be soon.
+    private boolean isRegisterNewerThan(Case offer) {
+        if (confirmedNanos - offer.arrivedNanos >= 0) return true;
+        if (isConfirming) return false;
+        isConfirming = true;
+        long askedNanos = loop.nanoTime();
+        var _ = gateway.confirmRoster(Credits.PAGE_TIMEOUT)
+                .whenComplete((roster, _) -> loop.post(() -> {
+                    isConfirming = false;
+                    if (roster != null) confirmedNanos = askedNanos;
+                }));
+        return false;
     }
 
     private @Nullable Payment translated(Case offer) {

@@ -176,7 +176,7 @@ public final class Exchange {
                 case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
                 case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
                 case Note.Notice notice -> notices.arrived(line, notice);
-                case Note.Noted noted -> courier.noted(line.bank(), noted);
+                case Note.Noted noted -> courier.noted(line, noted);
                 case Note.Copy copy -> courier.copy(line, copy);
                 case Note.Copied copied -> courier.copied(line.bank(), copied);
             }

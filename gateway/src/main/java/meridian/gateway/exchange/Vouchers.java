@@ -18,6 +18,7 @@ import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.gateway.iso.Obstacle;
+import meridian.gateway.iso.SaltDeposit;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.protocol.crypto.Hash;
@@ -47,6 +48,7 @@ final class Vouchers {
     private final Offers offers;
     private final Map<Integer, TokenBucket> byBank = new HashMap<>();
     private final TokenBucket inAll;
+    private boolean isLearning;
 
     Vouchers(Gateway gateway, Loop loop, SaltKeys keys, Offers offers) {
         this.gateway = gateway;
@@ -64,6 +66,20 @@ final class Vouchers {
 
     /// Says where the id was used, if this bank has made that offer to the one that asks.
     void answer(Line line, Ticket ticket) {
+        if (keys.maskOf(ticket.seal()) != 0) {
+            answerIfOwn(line, ticket);
+        } else if (!isLearning) {
+            // A gateway that has made no offer yet may lack the secret of the one that made this.
+            isLearning = true;
+            var _ = SaltDeposit.learn(keys, gateway, loop, PATIENCE)
+                    .whenComplete((_, _) -> loop.post(() -> {
+                        isLearning = false;
+                        answerIfOwn(line, ticket);
+                    }));
+        }
+    }
+
+    private void answerIfOwn(Line line, Ticket ticket) {
         Bytes own = voucher(line.bank(), ticket.id(), ticket.ref(), ticket.deadlineMs(), ticket.seal());
         if (own == null || !MessageDigest.isEqual(own.array(), ticket.voucher().array())) return;
         TokenBucket share = byBank.computeIfAbsent(line.bank(), _ -> bucket(INQUIRIES_PER_SECOND));

@@ -2,12 +2,16 @@ package meridian.gateway.iso;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.client.core.Gateway;
 import meridian.client.core.PostAccess;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.KeyUnavailableException;
@@ -18,6 +22,7 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +75,13 @@ public final class SaltDeposit {
     /// Under the payment key that is in use.
     public static UUID idAt(PostAccess access) {
         return Box.of(access).id;
+    }
+
+    /// Completes once the keys have the secret of any deposit that the gateway knows of. It fails as a read does.
+    public static CompletableFuture<?> learn(SaltKeys keys, Gateway gateway, Loop loop, Duration timeout) {
+        var ledger = new LedgerCalls(
+                gateway, (_, _) -> completedFuture(Map.of()), loop::nanoTime, loop::post, Await.DEFAULT, timeout);
+        return keys.deposit().agree(gateway.post(), ledger, false);
     }
 
     /// Completes once the keys seal with the bank's secret, and fails as [LedgerCalls] do. Unless it may deposit, only

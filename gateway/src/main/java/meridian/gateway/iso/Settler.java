@@ -121,11 +121,6 @@ public record Settler(
         return calls(timeout).certified(List.of(Stored.pointer(from, to)));
     }
 
-    /// Completes once the keys have the secret of any known [SaltDeposit]. It fails likewise.
-    public CompletableFuture<?> learnSecret(Duration timeout) {
-        return keys.deposit().agree(gateway.post(), calls(timeout), false);
-    }
-
     private LedgerCalls calls(Duration timeout) {
         return new LedgerCalls(gateway, earlier, nanoTime, executor, Await.DEFAULT, timeout);
     }

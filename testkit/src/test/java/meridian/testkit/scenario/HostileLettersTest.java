@@ -13,6 +13,8 @@ import meridian.client.post.Post;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Seal;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Question;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Writer;
 import meridian.testkit.invariant.Agreement.Offer;
@@ -33,12 +35,13 @@ class HostileLettersTest {
         final Loop loop;
         final Post post;
         long salts;
+        int replies;
 
         Pen(int bank) {
             this.bank = bank;
             SimGateway gateway = consortium.bank(bank).gateway();
             loop = gateway.loop("post");
-            post = new Post(gateway.core(), loop, consortium.newDice(), (_, _) -> {});
+            post = new Post(gateway.core(), loop, consortium.newDice(), (_, _) -> replies++);
             post.start();
         }
 
@@ -95,6 +98,25 @@ class HostileLettersTest {
         consortium.runFor(ofSeconds(2));
 
         assertEquals(List.of(), banks.peek(banks.payee).messages());
+    }
+
+    @Test
+    void anOfferForAnotherBanksAgentIsRefusedOnlyByARegisterThatIsNoOlderThanIt() {
+        banks.systems.resume(banks.payee);
+        consortium.runFor(ofSeconds(2));
+        var stale = consortium
+                .network()
+                .drop(sent -> sent.isFrom(banks.payee)
+                        && sent.message() instanceof ClientMessage.Query query
+                        && !(query.question() instanceof Question.Feed));
+        var pen = new Pen(2);
+        Offer anothers = Correspondents.offerOf(1);
+        pen.offer(anothers.id(), banks.systems.pacs008(anothers, PAYEE, 1));
+        consortium.runFor(ofSeconds(4));
+        assertEquals(0, pen.replies);
+
+        stale.end();
+        consortium.await("its refusal", () -> pen.replies > 0);
     }
 
     @Test

@@ -125,6 +125,18 @@ class MessageLifeTest {
     }
 
     @Test
+    void aMessageToTheSendersOwnBankCountsItsDiskOnce() {
+        Offer own = Correspondents.offerOf(5);
+        String xml = banks.systems
+                .pacs009(own, 0, 5)
+                .replace("<Id>22<", "<Id>" + consortium.roster().nameOfBank(0) + "-7<");
+        assertEquals(Verdict.pending("message_not_saved"), banks.send(payer, own, xml));
+
+        assertEquals(List.of("ACSC 5", "pacs.009 5"), banks.take(payer));
+        assertEquals(Verdict.PAID, banks.send(payer, own, xml));
+    }
+
+    @Test
     void aBankThatHasNeverUsedMessagesIsWokenToKeepAReturn() {
         Offer original = banks.paid(10);
         payer.wipe();
@@ -206,7 +218,7 @@ class MessageLifeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false})
+    @ValueSource(booleans = {false, true})
     void aTicketEndsThoughThePayersNewGatewayHasNeverUsedMessages(boolean hasAnotherSecret) {
         Ticket ticket = banks.offered(5);
         if (hasAnotherSecret) banks.systems.giveOwnSecret(payer, new Hash(1, 2, 3, 4));
