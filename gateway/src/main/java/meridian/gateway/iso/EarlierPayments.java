@@ -39,7 +39,8 @@ public interface EarlierPayments {
         boolean mayBeOfFirstRelease = kind == Nameless.FORMER_ID && seal.isEmpty() && genesis.rulesVersion() == 1;
         if (Seal.keyIdOf(seal).isEmpty() && !mayBeOfFirstRelease) return List.of();
         return List.of(
-                Ids.ofLookalike(kind, entry.account(), entry.counterparty(), entry.amount()),
-                Ids.ofLookalike(kind, entry.account(), null, entry.amount()));
+                Ids.ofLookalike(
+                        kind, entry.account(), entry.counterparty().bank(), entry.counterparty(), entry.amount()),
+                Ids.ofLookalike(kind, entry.account(), entry.counterparty().bank(), null, entry.amount()));
     }
 }

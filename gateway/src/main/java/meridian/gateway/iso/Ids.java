@@ -39,13 +39,15 @@ final class Ids {
 
     /// A key of [EarlierPayments].
     ///
-    /// @param to null for any account
-    static UUID ofLookalike(EarlierPayments.Nameless kind, AccountId from, @Nullable AccountId to, long amount) {
+    /// @param to null for any account of the payee's bank
+    static UUID ofLookalike(
+            EarlierPayments.Nameless kind, AccountId from, int payee, @Nullable AccountId to, long amount) {
         return derived(Sha256.of(
                 "pacs.008-lookalike/1",
                 out -> out.u8(kind.ordinal())
                         .i64(from.key())
-                        .i64(to == null ? -1 : to.key())
+                        .i64(payee)
+                        .i64(to == null ? -1 : to.number())
                         .i64(amount)));
     }
 

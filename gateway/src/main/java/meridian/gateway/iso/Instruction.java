@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /// @param formerContent the same as releases up to 3.0.0 had it: with no UETR, that covers `MsgId` and its twins
 /// @param amount in minor units, or 0 if the ledger cannot express it
 /// @param obstacle null if it can be sent as a transfer
+/// @param payeeBank negative if it is not known. An offer has it before it has an account
 public record Instruction(
         Identity identity,
         Twins twins,
@@ -22,7 +23,33 @@ public record Instruction(
         @Nullable AccountId to,
         long amount,
         long deadlineMs,
-        @Nullable Obstacle obstacle) {
+        @Nullable Obstacle obstacle,
+        int payeeBank) {
+    public Instruction(
+            Identity identity,
+            Twins twins,
+            Hash content,
+            Hash formerContent,
+            Variants variants,
+            @Nullable AccountId from,
+            @Nullable AccountId to,
+            long amount,
+            long deadlineMs,
+            @Nullable Obstacle obstacle) {
+        this(
+                identity,
+                twins,
+                content,
+                formerContent,
+                variants,
+                from,
+                to,
+                amount,
+                deadlineMs,
+                obstacle,
+                to == null ? Payers.NONE : to.bank());
+    }
+
     /// Whether another transaction of its message has the same derived id.
     ///
     /// @param unlike see [Kinship#unlikeIn]
@@ -39,6 +66,16 @@ public record Instruction(
 
     public Instruction with(@Nullable AccountId newFrom, @Nullable AccountId newTo, @Nullable Obstacle found) {
         return new Instruction(
-                identity, twins, content, formerContent, variants, newFrom, newTo, amount, deadlineMs, found);
+                identity,
+                twins,
+                content,
+                formerContent,
+                variants,
+                newFrom,
+                newTo,
+                amount,
+                deadlineMs,
+                found,
+                newTo == null ? payeeBank : newTo.bank());
     }
 }

@@ -262,7 +262,7 @@ final class Kinship {
     /// An earlier release left no name of some payments, so one between the same accounts may be this one.
     private void addLookalike(List<Kin> all, Nameless kind) {
         if (sent.from() == null) return;
-        UUID id = Ids.ofLookalike(kind, sent.from(), sent.to(), sent.amount());
+        UUID id = Ids.ofLookalike(kind, sent.from(), sent.payeeBank(), sent.to(), sent.amount());
         all.add(new Kin(id, false, identity.earliestPaymentMs()));
     }
 

@@ -126,7 +126,8 @@ public record Translator(
                 routed.to(),
                 amount,
                 period.untilMs(),
-                obstacle);
+                obstacle,
+                routed.payeeBank());
         int formerBank = debtorsBank >= 0
                 ? debtorsBank
                 : byRows.bankOf(route.debtor().agent().inNoSystem());

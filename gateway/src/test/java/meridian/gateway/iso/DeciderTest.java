@@ -197,6 +197,7 @@ class DeciderTest {
         assertEquals("PDNG possible_duplicate", said(copy.with(FROM, null, null)));
         assertEquals("PDNG possible_duplicate", said(fresh(txId("T") + UETR, "2027-01-08T13:00:00Z")));
         assertEquals("pay", said(copy.with(FROM, new AccountId(1, 2), null)));
+        assertEquals("pay", said(copy.with(FROM, new AccountId(2, 1), null).with(FROM, null, null)));
         assertEquals("pay", said(read(txId("T"), "founder", "2027-01-09T08:00:00Z", "2027-01-09")));
     }
 
