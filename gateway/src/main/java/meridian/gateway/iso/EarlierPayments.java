@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
 import meridian.protocol.proof.FeedEntry;
@@ -15,6 +17,12 @@ import meridian.protocol.proof.FeedEntry;
 /// What a bank paid by message before version 4 of the rules, as its feed shows it. An earlier release may have indexed
 /// those, and so under their ids alone. See [Kinship#inFeed].
 public interface EarlierPayments {
+    /// For the payee's account, which an offer does not have yet.
+    long ANY_ACCOUNT = -1;
+
+    /// Likewise for one that a verdict named, which need not be the message's.
+    long ACCEPTED_ACCOUNT = -2;
+
     /// What gave the id of a payment whose seal has no name.
     enum Nameless {
         /// Its message, before version 3 of the rules.
@@ -34,13 +42,15 @@ public interface EarlierPayments {
         if (FourthRules.holdUnder(genesis.rulesVersion())) return List.of();
         OptionalLong name = Seal.shortNameIn(seal);
         if (name.isPresent()) return List.of(SealNames.idOf(name.getAsLong(), entry.amount()));
-        Nameless kind = entry.timeMs() == FeedEntry.NO_TIME ? Nameless.FORMER_ID : Nameless.PRESENT_ID;
-        if (!Ids.mayBeDerived(entry.id())) kind = Nameless.UETR;
+        Nameless kind = !Ids.mayBeDerived(entry.id())
+                ? Nameless.UETR
+                : entry.timeMs() == FeedEntry.NO_TIME ? Nameless.FORMER_ID : Nameless.PRESENT_ID;
         boolean mayBeOfFirstRelease = kind == Nameless.FORMER_ID && seal.isEmpty() && genesis.rulesVersion() == 1;
         if (Seal.keyIdOf(seal).isEmpty() && !mayBeOfFirstRelease) return List.of();
-        return List.of(
-                Ids.ofLookalike(
-                        kind, entry.account(), entry.counterparty().bank(), entry.counterparty(), entry.amount()),
-                Ids.ofLookalike(kind, entry.account(), entry.counterparty().bank(), null, entry.amount()));
+        AccountId to = entry.counterparty();
+        return LongStream.of(to.number(), ANY_ACCOUNT, ACCEPTED_ACCOUNT)
+                .filter(number -> number != ACCEPTED_ACCOUNT || Seal.isAccepted(seal))
+                .mapToObj(number -> Ids.ofLookalike(kind, entry.account(), to.bank(), number, entry.amount()))
+                .toList();
     }
 }

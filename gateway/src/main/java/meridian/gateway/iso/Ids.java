@@ -6,7 +6,6 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.Writer;
-import org.jspecify.annotations.Nullable;
 
 /// The ledger's names for things, spelled to fit the schemas' identifiers of at most 35 characters.
 final class Ids {
@@ -39,16 +38,11 @@ final class Ids {
 
     /// A key of [EarlierPayments].
     ///
-    /// @param to null for any account of the payee's bank
-    static UUID ofLookalike(
-            EarlierPayments.Nameless kind, AccountId from, int payee, @Nullable AccountId to, long amount) {
+    /// @param to the number of the payee's account, or what stands for it there
+    static UUID ofLookalike(EarlierPayments.Nameless kind, AccountId from, int payee, long to, long amount) {
         return derived(Sha256.of(
                 "pacs.008-lookalike/1",
-                out -> out.u8(kind.ordinal())
-                        .i64(from.key())
-                        .i64(payee)
-                        .i64(to == null ? -1 : to.number())
-                        .i64(amount)));
+                out -> out.u8(kind.ordinal()).i64(from.key()).i64(payee).i64(to).i64(amount)));
     }
 
     /// Under which a transaction is rejected that only announces a cover.

@@ -14,6 +14,7 @@ import meridian.gateway.iso.EarlierPayments.Nameless;
 import meridian.gateway.iso.Message.Transaction;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.CutOver;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
@@ -262,8 +263,13 @@ final class Kinship {
     /// An earlier release left no name of some payments, so one between the same accounts may be this one.
     private void addLookalike(List<Kin> all, Nameless kind) {
         if (sent.from() == null) return;
-        UUID id = Ids.ofLookalike(kind, sent.from(), sent.payeeBank(), sent.to(), sent.amount());
-        all.add(new Kin(id, false, identity.earliestPaymentMs()));
+        AccountId to = sent.to();
+        for (long number : to == null
+                ? List.of(EarlierPayments.ANY_ACCOUNT)
+                : List.of(to.number(), EarlierPayments.ACCEPTED_ACCOUNT)) {
+            UUID id = Ids.ofLookalike(kind, sent.from(), sent.payeeBank(), number, sent.amount());
+            all.add(new Kin(id, false, identity.earliestPaymentMs()));
+        }
     }
 
     private boolean mayBePaidBy(@Nullable CutOver cutOver) {

@@ -229,6 +229,16 @@ class DeciderTest {
     }
 
     @Test
+    void soDoesOneThatItsVerdictSentToAnotherAccount() {
+        cutOver = CutOver.NONE;
+        Instruction sent = dated(UETR, "2027-01-08");
+        Reference seal = KEYS.seal(sent.content()).paying(0, true, new Seal.Names(List.of(), false, false));
+        var other = new AccountId(1, 9);
+        store(new Operation.Transfer(decide(sent).id(), FROM, other, 100, NOON, seal, false), false);
+        assertEquals("PDNG possible_duplicate", said(dated(txId("NOTPROVIDED"), "2027-01-08")));
+    }
+
+    @Test
     void theFeedIsNotNeededForWhatIsDatedWellAfterTheSwitchToVersion4() {
         cutOver = CutOver.NONE.withFourth(new CutOver(100, NOON));
         assertNotEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-09")));
