@@ -1,6 +1,6 @@
 # An id that had been called expired was paid
 
-**Found by** a model-run test of clients' records.
+**Found by** a model-run test of clients' records, as a lead. It showed in the simulator only, and in none of 35 tries on processes.
 
 **How it showed.** On an upgraded ledger, a resend just after the gateway's start was `applied`. Its caller may by then have paid under a new id.
 

@@ -12,8 +12,7 @@ In a stall they had not, and the act needed its vote. `bank move` did the same.
 **Fix.** A new change begins only once the ledger is seen to advance. The node then switches when a node in the folder lists the change, or when it
 [is cut off](cut-off-misjudged.md). Until then the command goes on offering the act, however long the stall lasts. A first version gave up after ten minutes, and its act could then cut the node off.
 
-**Still open.** If the command is killed or fails between its offer and the switch, the act cuts the node off until the command is run again. Only a node that changes its key or port by itself could cure that,
-which was not attempted. `TroubledChangesTest.aMemberTakesUpItsNewKeyThoughTheCommandEndsBeforeTheSwitch` is expected to fail.
+**Later.** A command that was killed before the switch still cut the node off, until [the node learnt to switch by itself](node-finishes-its-change.md).
 
 **Test.** `TroubledChangesTest.aMemberThatTheQuorumNeedsKeepsItsKeyUntilTheOthersHaveTheNewOne`. In the case that first showed it, payments resume 1 s after the pause, for a key and for a move.
 

@@ -1,24 +1,18 @@
 package meridian.node;
 
-import java.lang.System.Logger.Level;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import meridian.node.practice.Practice;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Role;
-import meridian.replica.follower.Departure;
 import meridian.server.process.JsonLog;
 import meridian.server.process.Launch;
 import meridian.server.process.OwnClasses;
-import meridian.server.process.PlannedStop;
 import meridian.server.process.Preload;
 import meridian.server.process.SettingsFile;
-import meridian.transport.process.Fatal;
 
 /// Runs a node of any role until it is stopped, or until it must stop.
 public final class NodeMain {
-    private static final System.Logger LOG = System.getLogger(NodeMain.class.getName());
 
     private NodeMain() {}
 
@@ -40,28 +34,10 @@ public final class NodeMain {
             JsonLog.install(settings.name());
             Genesis genesis = SettingsFile.readGenesis(settings.genesis());
             HeapLabel.requireRoom(settings.data(), genesis, Runtime.getRuntime().maxMemory() >> 20);
-            NodeProcess node = start(settings, genesis, ports.apply(settings, genesis), false);
+            NodeProcess node = new Lives(launch.settings(), settings, genesis, ports.apply(settings, genesis)).begin();
             if (genesis.roster().roleOf(settings.name()) == Role.WATCHER) EarlyCollection.start();
             else node.onceStandingBy(() -> Practice.startIfWanted(node::votes));
             return settings.http().certificate();
         });
-    }
-
-    /// A node that leaves an abandoned branch starts again in this process, which nobody may be supervising.
-    private static NodeProcess start(NodeSettings settings, Genesis genesis, Ports ports, boolean hasDeparted) {
-        AbandonedBranch.setAside(settings.data(), hasDeparted);
-        var departed = new CompletableFuture<Void>();
-        NodeProcess node = NodeProcess.start(settings, genesis, ports, cause -> {
-            if (cause.equals(Departure.CAUSE)) departed.complete(null);
-            else Fatal.stop(cause);
-        });
-        PlannedStop.does(() -> node.leave().join());
-        var _ = departed.thenRun(() -> Thread.ofPlatform().name("departure").start(() -> {
-            LOG.log(Level.WARNING, "starting again: " + Departure.CAUSE);
-            PlannedStop.does(() -> {});
-            node.close();
-            start(settings, genesis, ports, true);
-        }));
-        return node;
     }
 }

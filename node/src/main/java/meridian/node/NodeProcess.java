@@ -1,5 +1,7 @@
 package meridian.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.micrometer.core.instrument.Tags;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -54,6 +57,7 @@ import meridian.transport.process.FolderLock;
 import meridian.transport.process.KeyFile;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /// A running node: a replica on real threads, sockets and files, with its HTTP server.
 public final class NodeProcess implements AutoCloseable {
@@ -71,11 +75,14 @@ public final class NodeProcess implements AutoCloseable {
     private final NodeSettings settings;
     private final Genesis genesis;
     private final RosterFile known;
+    private final OfferedChange onTrial;
+    private Supplier<Optional<JsonNode>> overview = Optional::empty;
     private final CompletableFuture<Void> standsBy = new CompletableFuture<>();
     private BooleanSupplier votes = () -> false;
     private Supplier<CompletableFuture<Void>> leaving = () -> CompletableFuture.completedFuture(null);
 
-    private NodeProcess(NodeSettings settings, Genesis genesis) {
+    private NodeProcess(NodeSettings settings, Genesis genesis, OfferedChange onTrial) {
+        this.onTrial = onTrial;
         this.settings = settings;
         this.genesis = genesis;
         this.known = SettingsFile.readRosterBeside(settings.genesis(), genesis);
@@ -85,13 +92,18 @@ public final class NodeProcess implements AutoCloseable {
     ///
     /// @throws StartupException if the settings, keys, data folder or ports cannot be used
     public static NodeProcess start(NodeSettings settings, Genesis genesis, Ports ports, Consumer<String> onStop) {
-        var process = new NodeProcess(settings, genesis);
+        return start(settings, genesis, OfferedChange.NONE, ports, onStop);
+    }
+
+    static NodeProcess start(
+            NodeSettings settings, Genesis genesis, OfferedChange onTrial, Ports ports, Consumer<String> onStop) {
+        var process = new NodeProcess(settings, genesis, onTrial);
         process.resources.closeIfFails(() -> process.open(ports, onStop));
         return process;
     }
 
     private void open(Ports ports, Consumer<String> onStop) {
-        Signer identity = KeyFile.read(settings.identityKey());
+        Signer identity = KeyFile.read(requireNonNullElse(onTrial.key(), settings.identityKey()));
         var access = new Access(settings.http(), settings.tokenFile(), settings.readTokenFile());
         resources.add(FolderLock.acquire(settings.data()).upgraded());
         FileDisk disk = FileDisk.at(settings.data(), ports::beforeSync);
@@ -140,6 +152,7 @@ public final class NodeProcess implements AutoCloseable {
         Liveness.addTo(routes, () -> stills(platform));
         var http =
                 resources.add(new HttpServer(resources.add(new IoThreads("http", 1)), settings.http(), LIMITS, routes));
+        overview = () -> Optional.of(NodeApi.overview(replica, monitor));
         votes = () -> replica.orderingReport().term() != null;
         var credentials = new CredentialMetrics(series, http.tls(), "token");
         resources.add(new Chore("reload", () -> {
@@ -155,6 +168,10 @@ public final class NodeProcess implements AutoCloseable {
                 Level.INFO,
                 "listening on " + listenAddress() + ", with HTTP on "
                         + settings.http().listen());
+    }
+
+    Optional<JsonNode> overview() {
+        return overview.get();
     }
 
     private boolean reloads(@Nullable ServerTls tls) {
@@ -195,6 +212,7 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private Address listenAddress() {
+        if (onTrial.listen() != null) return onTrial.listen();
         if (settings.listen() != null) return settings.listen();
         Node listed = known.roster().node(settings.name());
         if (listed != null) return listed.address();

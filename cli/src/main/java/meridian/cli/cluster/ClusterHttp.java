@@ -4,7 +4,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -37,14 +36,14 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// Calls the HTTP servers of a cluster's nodes and gateways, each with its token.
 public final class ClusterHttp implements AutoCloseable {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Duration BODY_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_ERROR_BYTES = 4096;
 
     /// A command's first call spends a third of this on loading classes.
     public static final Duration SILENCE = Duration.ofMillis(300);
 
-    private final HttpClient client;
+    private final Dialling dialling;
     private final Duration silence;
     private final AtomicLong floor = new AtomicLong();
 
@@ -55,11 +54,7 @@ public final class ClusterHttp implements AutoCloseable {
     /// @param silence after this long with no answer from a gateway, the bank's next one is called too
     public ClusterHttp(Cluster cluster, Duration silence) throws IOException {
         this.silence = silence;
-        var builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(CONNECT_TIMEOUT);
-        client = builder.sslContext(trusting(cluster)).build();
+        dialling = new Dialling(trusting(cluster));
     }
 
     public Duration silence() {
@@ -94,7 +89,7 @@ public final class ClusterHttp implements AutoCloseable {
             throws InterruptedException {
         // A request's own timeout ends with the headers, and a host can lose power in the middle of a body.
         HttpRequest built = request.build();
-        var coming = client.sendAsync(built, BodyHandlers.ofByteArray());
+        var coming = dialling.sendAsync(built, BodyHandlers.ofByteArray());
         try {
             long patience = Collections.min(
                             List.of(limit, built.timeout().orElseThrow().plus(BODY_TIMEOUT)))
@@ -115,7 +110,7 @@ public final class ClusterHttp implements AutoCloseable {
     /// Like [#exchange], for an answer of any length. The caller closes the body.
     public HttpResponse<InputStream> open(Entry target, HttpRequest.Builder request) throws InterruptedException {
         try {
-            HttpResponse<InputStream> answer = client.send(request.build(), BodyHandlers.ofInputStream());
+            HttpResponse<InputStream> answer = dialling.send(request.build(), BodyHandlers.ofInputStream());
             if (answer.statusCode() == 200) return answer;
             try (InputStream body = answer.body()) {
                 throw failure(target, answer, body.readNBytes(MAX_ERROR_BYTES));
@@ -127,7 +122,7 @@ public final class ClusterHttp implements AutoCloseable {
 
     /// Asks without waiting. The future ends within `timeout`, and is empty if there was no whole answer by then.
     public CompletableFuture<Optional<HttpResponse<byte[]>>> probe(Entry target, String path, Duration timeout) {
-        return client.sendAsync(request(target, path, timeout).build(), BodyHandlers.ofByteArray())
+        return dialling.sendAsync(request(target, path, timeout).build(), BodyHandlers.ofByteArray())
                 .thenApply(Optional::of)
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> Optional.empty());
@@ -205,7 +200,7 @@ public final class ClusterHttp implements AutoCloseable {
 
     @Override
     public void close() {
-        client.shutdownNow();
+        dialling.close();
     }
 
     /// The process serves, and has no such thing.

@@ -72,7 +72,7 @@ public final class ApproveCommand implements Subcommand {
     }
 
     private static void requireAVote(OwnBank own) throws IOException {
-        if (!OwnGateways.areTheOnlyWayFrom(own.cluster())) return;
+        if (own.isOffline()) return;
         boolean governs = KnownRoster.current(own.cluster())
                 .map(roster -> roster.bankNamed(own.name()))
                 .map(Bank::governs)

@@ -9,9 +9,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import meridian.cli.CommandFailure;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.Cluster;
@@ -19,8 +17,10 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.RemovedNodes;
 import meridian.cli.layout.BankFolder;
+import meridian.node.CutOff;
 import meridian.node.FormerKeyFiles;
 import meridian.node.NodeSettings;
+import meridian.node.OfferedChange;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.ProvenKey;
@@ -32,7 +32,6 @@ import meridian.protocol.roster.Node;
 import meridian.replica.membership.MembershipState;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
-import tools.jackson.databind.JsonNode;
 
 /// Changes a node's identity key or address, or removes it, on the ledger and in its files.
 ///
@@ -153,12 +152,13 @@ final class NodeChanges {
         Predicate<Node> isListed = shown -> shown.identityKey().equals(fresh.key());
         switchOver(
                 new Change.ReplaceNodeKey(node.name(), ProvenKey.of(fresh, node.name(), own.domain())),
-                CutOff::ofKey,
+                new OfferedChange(key.nextFile(), null),
                 isListed,
                 (_, state) -> isListed.test(state.roster().requireNode(node.name())),
                 key::adoptOnTrial,
                 key::undo);
         key.confirm();
+        OfferedChange.forget(cluster.settingsOf(node));
     }
 
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
@@ -175,14 +175,17 @@ final class NodeChanges {
             return;
         }
         // A node that cannot listen at its new address could not hear of its move back.
-        if (next.port() != before().listen().port()) OwnPorts.requireFree(cluster, node.name(), next.port());
+        boolean mayBeThere =
+                OfferedChange.beside(cluster.settingsOf(node)).equals(Optional.of(new OfferedChange(null, next)));
+        if (next.port() != before().listen().port() && !mayBeThere)
+            OwnPorts.requireFree(cluster, node.name(), next.port());
         if (!Files.exists(unfinished) && !isAtWrongAddress()) OwnNodes.requireProgress(cluster);
         // Once the ledger has the address, nothing else would tell this node from one behind a proxy.
         DurableFiles.replace(unfinished, (before.advertised() + " " + before.listen()).getBytes(UTF_8));
         // Only this act counts: a node that is behind may list the address from before its last move.
         switchOver(
                 change,
-                CutOff::ofAddress,
+                new OfferedChange(null, next),
                 shown -> shown.address().equals(to),
                 OwnNodes::isEnacted,
                 () -> listenOn(next),
@@ -191,6 +194,7 @@ final class NodeChanges {
                     else listenOn(before.listen());
                 });
         new LastMove(cluster, node).note(to);
+        OfferedChange.forget(cluster.settingsOf(node));
         DurableFiles.delete(unfinished);
     }
 
@@ -238,7 +242,7 @@ final class NodeChanges {
 
     private void switchOver(
             Change.Own change,
-            Function<Supplier<Optional<JsonNode>>, CutOff> watch,
+            OfferedChange offered,
             Predicate<Node> isListed,
             BiPredicate<Act.Governance, MembershipState> isDone,
             Edit edit,
@@ -249,7 +253,8 @@ final class NodeChanges {
         var restart = new NodeRestart(cluster, node);
         if (isRunning()) new Processes(cluster).requireRestartable(node);
         boolean wasRunning = isRunning();
-        try (var nodes = new OwnNodes(cluster)) {
+        try (var nodes = new OwnNodes(cluster);
+                var _ = offered.note(cluster.settingsOf(node))) {
             Predicate<MembershipState> lists =
                     state -> isListed.test(state.roster().requireNode(node.name()));
             boolean isNeeded = !isInForce.test(OwnNodes.awaitStateOf(cluster));
@@ -257,7 +262,7 @@ final class NodeChanges {
                 boolean isPrinted = false;
                 try {
                     isPrinted = switches == 0 && isNeeded && nodes.enactWithin(BEFORE_CUT_OFF, act);
-                    if (!isPrinted) awaitCutOff(nodes, act, lists, watch.apply(() -> nodes.overviewOf(node)));
+                    if (!isPrinted) awaitCutOff(nodes, act, lists, offered.watch(() -> nodes.overviewOf(node)));
                 } catch (CommandFailure refusal) {
                     // An earlier run's act may have come first.
                     if (!nodes.show(isInForce)) throw refusal;

@@ -48,6 +48,7 @@ record BankGateways(Cluster cluster, String bank) {
             "file",
             "tls_certificate",
             "tls_key",
+            "client_ca",
             "folder",
             "secret_key_file");
 

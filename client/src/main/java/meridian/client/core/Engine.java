@@ -318,6 +318,11 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     @Override
+    public void losesIndex() {
+        guests.askToTakeOverNow();
+    }
+
+    @Override
     public void opens() {
         sendSubscribe(nodes.members());
     }
@@ -459,6 +464,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         guests.share(early.lateFrom(certificates.height() + 1));
         restartWatch.poll();
         spare.poll();
+        if (tenure.state() == GatewayState.SPARE) floor.catchUp();
         rosters.poll();
         if (fitness.lacksQuorum()) rosters.scout();
         if (tenure.chain().isDoubted() && tenure.isLive()) {

@@ -28,6 +28,7 @@ import meridian.protocol.port.ObjectStoreException;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
@@ -39,6 +40,7 @@ final class BackupWriter {
     /// Leaves most of the disk and of a core to payments.
     private static final long BYTES_PER_SECOND = 256 << 20;
 
+    private static final int FEWEST_OPEN_FILES = 20;
     private static final long SPARE_DISK_BYTES = 256 << 20;
     private static final Duration UNREADABLE_KEPT = Duration.ofDays(1);
 
@@ -92,6 +94,7 @@ final class BackupWriter {
             if (summary.isEmpty()) return false;
             Files.createFile(copy.resolve(Manifest.WHOLE));
             var manifest = new Manifest(summary, shelf.owner().restartEpoch(), takenMillis, describe(copy));
+            requireOpens(copy.resolve(RocksStore.INDEX), summary);
             String name = upload(manifest, copy);
             last = manifest;
             lastName = name;
@@ -166,9 +169,28 @@ final class BackupWriter {
             reader.open(table.toString());
             reader.verifyChecksum();
         } catch (RocksDBException e) {
-            if (IndexFolder.isDamage(e)) throw new DamagedIndexException(String.valueOf(e.getMessage()), e);
-            throw new IOException(e);
+            throw ifNoDamage(e);
         }
+    }
+
+    /// A running RocksDB never reads its list of files, so it would not notice damage there.
+    private static void requireOpens(Path index, IndexSummary copied) throws IOException {
+        try (var options = new Options()
+                        .setMaxOpenFiles(FEWEST_OPEN_FILES)
+                        .setMaxFileOpeningThreads(1)
+                        .setSkipStatsUpdateOnDbOpen(true);
+                var database = RocksDB.openReadOnly(options, RocksLogs.checked(index))) {
+            if (!copied.equals(StoredIds.summaryOf(database)))
+                throw new DamagedIndexException("its list of files has lost its end", null);
+        } catch (RocksDBException e) {
+            throw ifNoDamage(e);
+        }
+    }
+
+    private static IOException ifNoDamage(RocksDBException failure) {
+        if (IndexFolder.isDamage(failure))
+            throw new DamagedIndexException(String.valueOf(failure.getMessage()), failure);
+        return new IOException(failure);
     }
 
     /// Returns the manifest's name once the shelf has all its pieces.

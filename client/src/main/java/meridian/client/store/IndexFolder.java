@@ -27,12 +27,13 @@ final class IndexFolder {
     /// Puts a backup's index in the place of the folder's.
     @FunctionalInterface
     interface Refill {
-        Refill NONE = _ -> false;
+        Refill NONE = (_, _) -> false;
 
         /// Says whether there was one to try.
         ///
         /// @param isLastUnsound the one that it gave before is of no use
-        boolean restore(boolean isLastUnsound) throws IOException;
+        /// @param lostIds how many the ledger would have to give in its place, at most
+        boolean restore(boolean isLastUnsound, long lostIds) throws IOException;
     }
 
     private final RocksResources resources;
@@ -54,15 +55,20 @@ final class IndexFolder {
 
     /// @throws StartupException if the index is another ledger's or bank's
     IdTable open() throws IOException, RocksDBException {
+        return open(Long.MAX_VALUE);
+    }
+
+    private IdTable open(long lostIds) throws IOException, RocksDBException {
         IdTable table = openIfOfUse();
-        for (boolean isRetry = false; table == null && refill.restore(isRetry); isRetry = true) table = openIfOfUse();
+        for (boolean isRetry = false; table == null && refill.restore(isRetry, lostIds); isRetry = true)
+            table = openIfOfUse();
         return table != null ? table : openEmpty();
     }
 
     /// Like [#open], once its own has turned out to be damaged.
-    IdTable openAnother() throws IOException, RocksDBException {
+    IdTable openAnother(long lostIds) throws IOException, RocksDBException {
         Folders.delete(index);
-        return open();
+        return open(lostIds);
     }
 
     IdTable openEmpty() throws IOException, RocksDBException {

@@ -21,6 +21,9 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
     /// Each restore has threads and buffers, and one bad disk can strike all the banks of a process.
     private static final Semaphore TURNS = new Semaphore(8);
 
+    /// The ledger gives fewer in less time than a silent store would be waited for.
+    private static final long IDS_WORTH_ALL_PATIENCE = 1_000_000;
+
     private final Path data;
     private final BackupShelf shelf;
     private final Duration patience;
@@ -39,9 +42,10 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
     }
 
     @Override
-    public boolean restore(boolean isLastUnsound) throws IOException {
+    public boolean restore(boolean isLastUnsound, long lostIds) throws IOException {
         if (isLastUnsound) tries.put(last, MOST_TRIES);
-        Manifest restored = restoreInTurn();
+        Manifest restored =
+                restoreInTurn(patience.dividedBy(Math.clamp(IDS_WORTH_ALL_PATIENCE / Math.max(1, lostIds), 1, 10)));
         if (restored == null) return false;
         last = restored.hashes();
         tries.merge(last, 1, Integer::sum);
@@ -54,7 +58,7 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
         closed.complete(null);
     }
 
-    private @Nullable Manifest restoreInTurn() throws IOException {
+    private @Nullable Manifest restoreInTurn(Duration wait) throws IOException {
         try {
             while (!TURNS.tryAcquire(100, TimeUnit.MILLISECONDS)) {
                 if (closed.isDone()) throw new IOException("the restore was called off");
@@ -64,7 +68,7 @@ final class Restores implements IndexFolder.Refill, AutoCloseable {
             throw new IOException("the restore was called off", e);
         }
         try {
-            return new BackupRestore(shelf, data, patience, this::isWorthTrying).run(closed);
+            return new BackupRestore(shelf, data, wait, this::isWorthTrying).run(closed);
         } finally {
             TURNS.release();
         }

@@ -374,7 +374,7 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         table.close();
         if (!Files.exists(EarlyFile.in(folder))) throw new IOException(folder + " has lost more than its index");
         try {
-            table = mayRestore ? indexFolder.openAnother() : indexFolder.openEmpty();
+            table = mayRestore ? indexFolder.openAnother(table.summary().ids()) : indexFolder.openEmpty();
         } catch (RocksDBException e) {
             throw new IOException("cannot make a new index in " + folder, e);
         }

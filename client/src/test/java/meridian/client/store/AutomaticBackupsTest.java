@@ -447,6 +447,22 @@ class AutomaticBackupsTest {
         }
     }
 
+    @Test
+    void damageToTheListOfFilesOfARunningIndexIsNotBackedUp() throws Exception {
+        Path index = folder.resolve("data/index");
+        try (var life = new Life(shelf(honest), folder.resolve("data"), PATIENCE)) {
+            life.backUp(1, 4);
+            Path manifest =
+                    index.resolve(Files.readString(index.resolve("CURRENT")).strip());
+            byte[] bytes = Files.readAllBytes(manifest);
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(manifest, bytes, StandardOpenOption.WRITE);
+
+            assertThrows(DamagedIndexException.class, () -> life.backUp(5, 6));
+        }
+        assertEquals(4, restoredBatches());
+    }
+
     private AutomaticBackups backupsOf(Path data, Duration interval) {
         return new AutomaticBackups(new BackupSettings(faulty, interval), data, OWNER, key(3));
     }

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,6 +44,8 @@ public final class Api {
         CompletionStage<Response> serve(Call call);
     }
 
+    private static final System.Logger LOG = System.getLogger(Api.class.getName());
+
     public static final String STALE_HEADER = "meridian-stale";
 
     /// The error for a bank whose data folder needs an operator.
@@ -63,6 +67,7 @@ public final class Api {
     private final List<String> banks;
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
     private final Map<String, String> whyNotOpen = new ConcurrentHashMap<>();
+    private final Set<String> awaitedTakeovers = new HashSet<>();
     private volatile Map<Token, Holder> holders;
     private volatile Function<String, List<StartupException>> reload = _ -> List.of();
     private volatile boolean isStopping;
@@ -148,7 +153,23 @@ public final class Api {
 
     /// Until this is called for a bank, its callers are told that the gateway is starting. Any thread may call it.
     public void serve(Tenant tenant) {
-        tenants.put(tenant.name(), tenant);
+        synchronized (awaitedTakeovers) {
+            tenants.put(tenant.name(), tenant);
+            if (awaitedTakeovers.remove(tenant.name())) ContinuityRoutes.takeOverLate(tenant.gateway());
+        }
+    }
+
+    /// Its caller will get 503, after which a takeover goes on.
+    private void keepTakeoverIfNotOpen(Request request) {
+        Token token = Token.shownBy(request);
+        Holder holder = token == null ? null : holders.get(token);
+        if (holder == null || !holder.grant().scopes().contains(Scope.OPERATE)) return;
+        synchronized (awaitedTakeovers) {
+            if (!tenants.containsKey(holder.bank()) && awaitedTakeovers.add(holder.bank()))
+                LOG.log(
+                        Level.INFO,
+                        holder.bank() + "/" + holder.grant().name() + " asks for a takeover once the bank is open");
+        }
     }
 
     /// Until the bank is served, anyone who asks about it is told this code.
@@ -207,6 +228,7 @@ public final class Api {
         boolean isLogged = scopes.contains(Scope.OPERATE);
         int copies = MORE_COPIES.getOrDefault(pattern, COPIES_OF_A_BODY);
         routes.add(method, pattern, head -> {
+            if (pattern.equals(ContinuityRoutes.TAKEOVER)) keepTakeoverIfNotOpen(head);
             Caller caller = authorize(head, scopes);
             head.allowOnly(parameters);
             head.countAs(work.apply(head, caller));

@@ -32,6 +32,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /// What keeps a bank paying while its gateways and keys change: takeover, new keys and snapshots.
 final class ContinuityRoutes {
+    static final String TAKEOVER = "/v1/takeover";
+
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration FOR_EVER = Duration.ofDays(365);
@@ -43,7 +45,7 @@ final class ContinuityRoutes {
     private ContinuityRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/takeover", Set.of("timeout_ms"), ContinuityRoutes::takeOver);
+        api.add("POST", TAKEOVER, Set.of("timeout_ms"), ContinuityRoutes::takeOver);
 
         api.add("POST", "/v1/keys/reload", Set.of("timeout_ms"), call -> reload(api, call));
         api.add("POST", "/v1/acts", List.of(Scope.OPERATE), Set.of("timeout_ms"), ContinuityRoutes::enact);
@@ -55,6 +57,11 @@ final class ContinuityRoutes {
     private static CompletionStage<Response> takeOver(Call call) {
         var moved = reloadKeys(call, FOR_EVER).thenCompose(_ -> call.gateway().takeOver(FOR_EVER));
         return status(call, Call.within(call.writeTimeout(), moved.copy(), "the takeover has not ended, and goes on"));
+    }
+
+    /// For a gateway that has just been opened, and so has the keys in its files.
+    static void takeOverLate(Gateway gateway) {
+        var _ = gateway.usePaymentKey(gateway.post().signer(), FOR_EVER).thenCompose(_ -> gateway.takeOver(FOR_EVER));
     }
 
     private static CompletionStage<Response> enact(Call call) {

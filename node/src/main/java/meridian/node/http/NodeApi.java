@@ -11,10 +11,16 @@ import meridian.server.http.HttpError;
 import meridian.server.http.Response;
 import meridian.server.http.Routes;
 import meridian.server.http.Routes.Handler;
+import tools.jackson.databind.JsonNode;
 
 /// Every route of a node, with who may call it.
 public final class NodeApi {
     private NodeApi() {}
+
+    /// What `/v1/overview` would say now.
+    public static JsonNode overview(Replica replica, Monitor monitor) {
+        return new Overview(monitor, new StatusJson(replica.follower().genesis()), replica.follower()).now();
+    }
 
     public static Routes routes(Access access, Replica replica, Monitor monitor, NodeMetrics metrics) {
         var routes = new Routes(access.parties());

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -13,24 +14,39 @@ import javax.net.ssl.X509TrustManager;
 /// commands in its folder show.
 final class CallerTrust implements X509TrustManager {
     private final X509Certificate own;
-    private final X509TrustManager issued;
+    private final List<X509Certificate> authorities;
 
-    CallerTrust(X509Certificate own, List<X509Certificate> authorities) throws GeneralSecurityException, IOException {
+    CallerTrust(X509Certificate own, List<X509Certificate> authorities) {
         this.own = own;
+        this.authorities = List.copyOf(authorities);
+    }
+
+    /// The JDK does not look at the dates of a certificate that is itself listed.
+    private X509TrustManager ofThoseInDate() throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
         var anchors = KeyStore.getInstance(KeyStore.getDefaultType());
         anchors.load(null, null);
-        for (X509Certificate authority : authorities) anchors.setCertificateEntry("" + anchors.size(), authority);
+        for (X509Certificate authority : authorities) {
+            if (!now.isBefore(authority.getNotBefore().toInstant())
+                    && !now.isAfter(authority.getNotAfter().toInstant()))
+                anchors.setCertificateEntry("" + anchors.size(), authority);
+        }
+        if (anchors.size() == 0) throw new CertificateException("no authority of client_ca is valid now");
+
         var factory = TrustManagerFactory.getInstance("PKIX");
         factory.init(anchors);
-        issued = (X509TrustManager) factory.getTrustManagers()[0];
+        return (X509TrustManager) factory.getTrustManagers()[0];
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
         if (chain[0].equals(own)) return;
-        // The JDK does not look at the dates of a certificate that is itself listed.
         chain[0].checkValidity();
-        issued.checkClientTrusted(chain, type);
+        try {
+            ofThoseInDate().checkClientTrusted(chain, type);
+        } catch (GeneralSecurityException | IOException e) {
+            throw e instanceof CertificateException refusal ? refusal : new CertificateException(e);
+        }
     }
 
     @Override
@@ -40,6 +56,6 @@ final class CallerTrust implements X509TrustManager {
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-        return issued.getAcceptedIssuers();
+        return authorities.toArray(X509Certificate[]::new);
     }
 }

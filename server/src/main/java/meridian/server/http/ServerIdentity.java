@@ -1,5 +1,7 @@
 package meridian.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -10,7 +12,9 @@ import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAPublicKey;
+import java.util.Base64;
 import java.util.List;
+import meridian.server.process.Launch;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +68,13 @@ final class ServerIdentity {
 
     KeyStore.PrivateKeyEntry entry() {
         return new KeyStore.PrivateKeyEntry(key, chain.toArray(X509Certificate[]::new));
+    }
+
+    /// See [Launch#keepKeyForCommands].
+    void keepKeyForCommands() {
+        String pem = "-----BEGIN PRIVATE KEY-----\n" + Base64.getMimeEncoder().encodeToString(key.getEncoded())
+                + "\n-----END PRIVATE KEY-----\n";
+        Launch.keepKeyForCommands(callers == null ? null : pem.getBytes(US_ASCII));
     }
 
     /// Null if callers need no certificate.

@@ -36,6 +36,7 @@ public final class ServerTls {
 
     ServerTls(ServerIdentity first) {
         loaded = new Loaded(first);
+        first.keepKeyForCommands();
     }
 
     ServerIdentity identity() {
@@ -52,6 +53,7 @@ public final class ServerTls {
             var next = new ServerIdentity(files);
             if (next.chain().equals(chain()) && next.authorities().equals(authorities())) return;
             loaded = new Loaded(next);
+            next.keepKeyForCommands();
             Launch.announceListening(next.certificate());
             LOG.log(Level.INFO, "took up " + files.all());
         });

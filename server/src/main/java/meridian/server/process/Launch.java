@@ -5,7 +5,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Function;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.Fatal;
+import meridian.transport.process.SecretFiles;
 import meridian.transport.process.StartupException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,26 @@ public record Launch(Path settings, @Nullable Path data) {
         } catch (IOException e) {
             throw new StartupException("disk_failed", "cannot create " + file + ": " + e.getMessage());
         }
+    }
+
+    /// Keeps the key of that certificate beside it, for a process that demands one of its callers. Its own files may
+    /// be halfway through a renewal when a command needs the pair.
+    ///
+    /// @param pem null if no caller needs one
+    public static void keepKeyForCommands(byte @Nullable [] pem) {
+        String file = System.getProperty("meridian.listening");
+        if (file == null) return;
+        Path key = keyBeside(Path.of(file));
+        try {
+            if (pem == null) Files.deleteIfExists(key);
+            else DurableFiles.replace(key, pem, SecretFiles.ownerOnly());
+        } catch (IOException e) {
+            throw new StartupException("disk_failed", "cannot create " + key + ": " + e.getMessage());
+        }
+    }
+
+    public static Path keyBeside(Path listening) {
+        return listening.resolveSibling(listening.getFileName() + ".key");
     }
 
     static Launch parse(String[] arguments) {

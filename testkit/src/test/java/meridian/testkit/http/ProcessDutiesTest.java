@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One bank's trouble does not switch off its process's duties.
@@ -85,29 +87,40 @@ class ProcessDutiesTest {
         }
     }
 
-    @Test
-    void aTakeoverThatGot503GoesOn(@TempDir Path data) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTakeoverThatGot503GoesOn(boolean isOpen, @TempDir Path data) throws Exception {
+        ledger.gatewayOf("B01").takeOver(Duration.ofMinutes(1)).join();
         var writer = GatewaySettings.read(ledger.settingsOf(GATEWAY));
-        var bank = writer.banks().getFirst();
         var listening = new HttpSettings(ledger.freeAddress(), null);
-        var banks = List.of(new HostedBank(
-                bank.bank(), bank.paymentKey(), bank.gatewayKey(), bank.tokenFile(), bank.tokens(), true));
+        var banks = writer.banks().stream()
+                .limit(2)
+                .map(bank -> new HostedBank(
+                        bank.bank(), bank.paymentKey(), bank.gatewayKey(), bank.tokenFile(), bank.tokens(), true))
+                .toList();
+
         var settings = new GatewaySettings("spare", writer.genesis(), data, listening, banks, Duration.ZERO);
         var takeover = HttpRequest.newBuilder(
                         URI.create("http://" + listening.listen() + "/v1/takeover?timeout_ms=200"))
                 .header("Authorization", "Bearer " + tokenOf("B01", Scope.OPERATE))
                 .POST(HttpRequest.BodyPublishers.noBody());
+        Path obstacle = Files.createDirectory(data.resolve("data")).resolve("B01");
+        if (!isOpen) Files.createFile(obstacle);
+        List<String> stopped = isOpen ? NODES : List.of();
         try (var spare = GatewayProcess.start(settings, data.resolve("data"), ClientSettings.DEFAULT);
                 var client = HttpClient.newHttpClient()) {
             SmallLedger.await(
-                    "the spare serves", () -> spare.gateway("B01").status().canPay());
-            for (String node : NODES) ledger.stop(node);
+                    "the spare serves",
+                    () -> spare.gateway(isOpen ? "B01" : "B02").status().canPay());
+            for (String node : stopped) ledger.stop(node);
             int status = client.send(takeover.build(), HttpResponse.BodyHandlers.discarding())
                     .statusCode();
-            NODES.forEach(ledger::start);
+            stopped.forEach(ledger::start);
+            if (!isOpen) Files.delete(obstacle);
 
             assertEquals(503, status);
-            SmallLedger.await("it writes", () -> spare.gateway("B01").status().state() == GatewayState.WRITING);
+            SmallLedger.await(
+                    "it has taken over", () -> ledger.gatewayOf("B01").status().state() == GatewayState.SUPERSEDED);
         }
     }
 

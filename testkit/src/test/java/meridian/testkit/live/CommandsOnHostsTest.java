@@ -13,8 +13,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,15 +73,14 @@ class CommandsOnHostsTest {
     }
 
     @Test
-    @KnownBug("does not answer at")
     void aCommandTriesEveryAddressOfAName() throws Exception {
         Path bank = OwnFolder.of(ledger.files(), "B01", root);
         Path layout = bank.resolve("cluster.json");
         Files.writeString(layout, Files.readString(layout).replace("//127.0.0.1:", "//gateway.test:"));
 
         balanceVia(bank, List.of("127.0.0.1 gateway.test")).succeeded();
-        Launcher.Result second = balanceVia(bank, List.of("127.0.0.23 gateway.test", "127.0.0.1 gateway.test"));
-        ExpectedFailure.promise(second::succeeded);
+        balanceVia(bank, List.of("127.0.0.23 gateway.test", "127.0.0.1 gateway.test"))
+                .succeeded();
     }
 
     /// A file stands in for DNS.

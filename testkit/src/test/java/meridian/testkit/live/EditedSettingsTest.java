@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,6 +79,15 @@ class EditedSettingsTest {
         edit(GATEWAY, settings -> settings.withObjectProperty("http").put("client_ca", authority.toString()));
         Path log = cluster.files().logOf(cluster.files().process(GATEWAY));
         LiveCluster.eventually("it is taken up", () -> Files.readString(log).contains(authority.toString()));
+        cluster.run(PAY).succeeded();
+
+        edit(GATEWAY, settings -> settings.withObjectProperty("http").put("client_ca", "ca.pem"));
+        Files.copy(authority, log.resolveSibling("ca.pem"));
+        int port = URI.create(cluster.files().process(GATEWAY).url()).getPort() + 2;
+        cluster.run("gateway add-spare B01 --port", port).succeeded();
+        cluster.run("down gateway-2").succeeded();
+
+        HttpCertificate.create(List.of("bank.example"), certificate, dir.resolve("not-yet-in-place.key"));
         cluster.run(PAY).succeeded();
     }
 

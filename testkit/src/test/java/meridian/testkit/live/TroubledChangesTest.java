@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,8 +15,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import meridian.cli.cluster.Processes;
 import meridian.protocol.crypto.PublicKey;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +78,6 @@ class TroubledChangesTest extends CeremonySandbox {
     }
 
     @Test
-    @KnownBug("the member stays cut off")
     void aMemberTakesUpItsNewKeyThoughTheCommandEndsBeforeTheSwitch() throws Exception {
         Path unwritable = DurableFiles.draftOf(identity.resolveSibling("identity.key.old"));
         Files.createDirectories(unwritable.resolve("full"));
@@ -87,8 +85,28 @@ class TroubledChangesTest extends CeremonySandbox {
         awaitPayment();
         run("down core-4");
 
-        ExpectedFailure.promise(
-                () -> assertEquals(0, exitCode("pay B01-1 B02-1 1.00 --timeout 15"), "the member stays cut off"));
+        assertEquals(0, exitCode("pay B01-1 B02-1 1.00 --timeout 15"), "the member stays cut off");
+
+        DurableFiles.deleteTree(unwritable);
+        run(ROTATE);
+        awaitPayment();
+    }
+
+    @Test
+    void andItsNewAddress() throws Exception {
+        Path unwritable = DurableFiles.draftOf(cluster().settingsOf(cluster().node("core-3")));
+        Files.createDirectories(unwritable.resolve("full"));
+        String move = "bank move core-3 127.0.0.1:"
+                + (URI.create(cluster().node("core-1").url()).getPort() + 39);
+        assertEquals(1, exitCode(move));
+        awaitPayment();
+        run("down core-4");
+
+        awaitPayment();
+
+        DurableFiles.deleteTree(unwritable);
+        run(move);
+        awaitPayment();
     }
 
     @Test

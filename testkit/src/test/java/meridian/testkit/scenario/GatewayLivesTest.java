@@ -95,6 +95,20 @@ class GatewayLivesTest {
     }
 
     @Test
+    void aWriterWhoseRepairTakesLongPaysThroughItsSpareMeanwhile() {
+        Payment payment = consortium.awaitCertificate(alice.pay(bob, 10));
+        var writer = bank.gateway();
+        var _ = bank.addSpare();
+        consortium.runFor(ofSeconds(2));
+        writer.damageIndex();
+        writer.hangIndex();
+
+        var again = writer.submit(payment.operation(), null, ofSeconds(3));
+        consortium.await("the answer", again::isDone);
+        assertEquals(payment.answer().height(), again.join().height());
+    }
+
+    @Test
     void aBatchOfAnEarlierLifeThatArrivesLateIsVoid() {
         var held = consortium
                 .network()

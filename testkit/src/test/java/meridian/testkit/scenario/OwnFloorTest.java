@@ -83,6 +83,20 @@ class OwnFloorTest {
     }
 
     @Test
+    void norDoesASpareThatStartedOnANewDiskWhileThereWasAQuorum() {
+        leaveTheStandbyBehind(() -> {
+            await(spare.balance(alice.id(), 0));
+            spare.wipe();
+            spare.start();
+            consortium.runFor(ofSeconds(3));
+        });
+
+        var lower = spare.balance(alice.id(), 1, true);
+        consortium.await("the read to end", lower::isDone);
+        assertTrue(lower.isCompletedExceptionally());
+    }
+
+    @Test
     void aGatewayThatStartsInAnOutageServesReadsAtTheCallersFloor() {
         Operation paid = transfer();
         long height = send(writer, paid).height();

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -16,7 +17,6 @@ import java.util.stream.LongStream;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signature;
 import meridian.transport.device.Cryptoki.Function;
-import org.jspecify.annotations.Nullable;
 
 /// A session with one token, in which the user has logged in. One thread at a time may use it.
 final class Session {
@@ -49,26 +49,9 @@ final class Session {
     private static final int SERIAL_OFFSET = 80;
     private static final int SERIAL_BYTES = 16;
 
-    /// A few wrong PINs lock a token. So its keys log in by turns, and a PIN that was refused is tried again only once
-    /// its file has been written.
-    private static final class Login {
-        private @Nullable DeviceException refusal;
-        private long refusedFileMillis;
+    private record Token(Path module, long slot) {}
 
-        synchronized void attempt(Session session, DeviceUri uri, Supplier<String> pin) throws DeviceException {
-            long fileMillis = uri.pinFile().toFile().lastModified();
-            if (refusal != null && fileMillis == refusedFileMillis) throw refusal;
-            try {
-                session.logIn(pin.get());
-            } catch (DeviceException e) {
-                refusal = e.refusesThePin() ? e : null;
-                refusedFileMillis = fileMillis;
-                throw e;
-            }
-        }
-    }
-
-    private static final Map<DeviceUri, Login> LOGINS = new ConcurrentHashMap<>();
+    private static final Map<Token, Login> LOGINS = new ConcurrentHashMap<>();
 
     private final Cryptoki library;
     private final long handle;
@@ -82,10 +65,12 @@ final class Session {
         try (var arena = Arena.ofConfined()) {
             MemorySegment opened = arena.allocate(JAVA_LONG);
             long flags = CKF_SERIAL_SESSION | (writes ? CKF_RW_SESSION : 0);
-            library.call(Function.C_OpenSession, slotOf(library, uri, arena), flags, 0, 0, opened.address());
+            long slot = slotOf(library, uri, arena);
+            library.call(Function.C_OpenSession, slot, flags, 0, 0, opened.address());
             var session = new Session(library, opened.get(JAVA_LONG, 0));
             try {
-                LOGINS.computeIfAbsent(uri.withObject(""), _ -> new Login()).attempt(session, uri, pin);
+                LOGINS.computeIfAbsent(new Token(uri.module(), slot), _ -> new Login())
+                        .attempt(uri.pinFile(), pin, session::logIn);
             } catch (DeviceException e) {
                 session.close();
                 throw e;
@@ -156,11 +141,11 @@ final class Session {
 
     PublicKey publicKey(String label) throws DeviceException {
         try (var arena = Arena.ofConfined()) {
-            MemorySegment point = arena.allocate(PublicKey.BYTES + 2);
+            MemorySegment point = arena.allocate(2L * PublicKey.BYTES);
             MemorySegment wanted = template(arena, Map.of(CKA_EC_POINT, point));
             library.call(Function.C_GetAttributeValue, handle, find(CKO_PUBLIC_KEY, label), wanted.address(), 1);
-            // Some libraries give the bare point, and others put DER's two bytes for an octet string before it.
-            int length = Math.clamp(wanted.getAtIndex(JAVA_LONG, 2), PublicKey.BYTES, PublicKey.BYTES + 2);
+            // Some libraries give the bare point, and others put DER's head of an octet or bit string before it.
+            int length = Math.clamp(wanted.getAtIndex(JAVA_LONG, 2), PublicKey.BYTES, 2 * PublicKey.BYTES);
             return PublicKey.of(Arrays.copyOfRange(point.toArray(JAVA_BYTE), length - PublicKey.BYTES, length));
         }
     }

@@ -93,6 +93,11 @@ public final class Guests {
         return isAnyWilling;
     }
 
+    /// The same just before the present life ends, and its lines with it.
+    public void askToTakeOverNow() {
+        if (askToTakeOver()) bySpare.values().forEach(guest -> guest.line.flush());
+    }
+
     /// Gives each spare those of these early certificates that it has not had. The highest is first.
     public void share(List<Certificate<Outcome>> late) {
         for (Guest guest : bySpare.values()) late.reversed().forEach(guest::share);

@@ -143,7 +143,7 @@ final class Line {
         else loop.post(this::flush);
     }
 
-    private void flush() {
+    void flush() {
         flushPlanned = false;
         while (!unsent.isEmpty() && unacknowledgedBytes < WINDOW_BYTES) {
             var pieces = new ArrayList<Piece>();

@@ -129,7 +129,7 @@ public final class Floor {
             LongFunction<CompletableFuture<T>> read) {
         CompletableFuture<Long> floor = switch (minHeight == 0 ? Reader.OF_ANY_GATEWAY : reader) {
             case OF_ANY_GATEWAY -> polled(minHeight, isPatient, deadlineNanos);
-            case OF_THIS_GATEWAY -> own(Math.max(minHeight, highestGiven), deadlineNanos);
+            case OF_THIS_GATEWAY -> own(Math.max(minHeight, Math.max(highestGiven, firstConfirmed)), deadlineNanos);
             case IN_THE_BACKGROUND -> completedFuture(minHeight);
         };
         return floor.thenCompose(height -> {
@@ -148,6 +148,12 @@ public final class Floor {
         long now = loop.nanoTime();
         return polled(least, false, now + Math.min(FIRST_LOOK_NANOS, (deadlineNanos - now) / 2))
                 .exceptionally(_ -> Math.max(least, stored.highest()));
+    }
+
+    /// Asks a quorum how high an earlier life can have answered, while there is one to ask.
+    public void catchUp() {
+        if (hasCaughtUp || firstConfirmed > 0 || !fitness.hasQuorum()) return;
+        var _ = confirm(loop.nanoTime() + FIRST_LOOK_NANOS);
     }
 
     /// A batch that this life signed has been certified, and so after all that an earlier life returned.

@@ -113,7 +113,7 @@ public final class BankChain {
 
     /// Whether it reaches a head that the ledger has shown.
     boolean isCurrent() {
-        return headSeen && length() >= knownLength;
+        return headSeen && !isRepairing && length() >= knownLength;
     }
 
     /// The last opening that is known to have been applied, or null until the ledger has shown a head.
@@ -135,7 +135,7 @@ public final class BankChain {
 
     /// Whether what is missing can be fetched while an opening is being certified.
     boolean isNearlyCurrent() {
-        return headSeen && knownLength() - length() <= TAIL_BATCHES;
+        return headSeen && !isRepairing && knownLength() - length() <= TAIL_BATCHES;
     }
 
     /// Whether the index has taken nothing for seconds, though operations wait for it.
@@ -205,6 +205,7 @@ public final class BankChain {
         isRepairing = true;
         whenStored(environment.store().repair(), reach -> {
             isRepairing = false;
+            headSeen = false;
             resumeAt(reach);
         });
     }
@@ -259,7 +260,7 @@ public final class BankChain {
     /// Compares with the bank's state in a certified block.
     public void saw(BankState state, Anchor anchor) {
         long sequence = state.head().sequence();
-        if (isRepairing || anchor.commit().height() < marker.height()) return;
+        if (anchor.commit().height() < marker.height()) return;
         boolean shorter = sequence < length();
         if (shorter || (sequence == length() && !state.lastResult().equals(marker.result()))) {
             listener.diverged(voucher, anchor.certificate());

@@ -61,6 +61,9 @@ public final class Tenure implements BankChain.Listener {
 
         void stateChanged();
 
+        /// It may not be able to write for a long time. Comes before [#lifeEnded].
+        void losesIndex();
+
         /// An opening is about to be sent.
         void opens();
 
@@ -416,8 +419,12 @@ public final class Tenure implements BankChain.Listener {
     @Override
     public void indexFailed(Throwable cause) {
         if (!isLive()) return;
-        if (cause instanceof DamagedIndexException) replaceIndex(String.valueOf(cause.getMessage()), chain::repair);
-        else listener.failed(cause);
+        if (cause instanceof DamagedIndexException) {
+            listener.losesIndex();
+            replaceIndex(String.valueOf(cause.getMessage()), chain::repair);
+        } else {
+            listener.failed(cause);
+        }
     }
 
     private void replaceIndex(String why, Runnable replacing) {

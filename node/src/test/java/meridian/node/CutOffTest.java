@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertFalse;

@@ -1,4 +1,4 @@
-package meridian.cli.consortium;
+package meridian.node;
 
 import java.time.Duration;
 import java.util.Optional;
@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 
 /// Tells from a node's overview that more than f members have dropped its key or address. Members that are merely
 /// down or paused do not count.
-final class CutOff {
+public final class CutOff {
     private final Supplier<Optional<JsonNode>> overview;
     private final BiPredicate<JsonNode, String> hasDropped;
     private final Duration beyondDoubt;
@@ -23,26 +23,27 @@ final class CutOff {
     }
 
     /// A member refuses the node's key, or has a new one itself and so never gets to say that.
-    static CutOff ofKey(Supplier<Optional<JsonNode>> overview) {
+    public static CutOff ofKey(Supplier<Optional<JsonNode>> overview) {
         return new CutOff(
                 overview, (seen, member) -> problemWith(member, seen).contains("wrong_key"), Duration.ofSeconds(1));
     }
 
     /// A member takes the node's calls and answers elsewhere. A paused one looks the same until its connection is
     /// given up.
-    static CutOff ofAddress(Supplier<Optional<JsonNode>> overview) {
+    public static CutOff ofAddress(Supplier<Optional<JsonNode>> overview) {
         return new CutOff(
                 overview,
                 (seen, member) -> problemWith(member, seen).isEmpty() && isSilent(member, seen),
                 Duration.ofSeconds(3));
     }
 
-    boolean isSeen() {
+    public boolean isSeen() {
         return overview.get().filter(this::isShownBy).isPresent();
     }
 
     /// Looks once more, and returns whether every look has shown it for long enough.
-    boolean hasLasted() {
+    public boolean hasLasted() {
+
         if (!wasSeen) sinceNanos = System.nanoTime();
         boolean isLongEnough = System.nanoTime() - sinceNanos >= beyondDoubt.toNanos();
         wasSeen = isSeen();

@@ -1,0 +1,35 @@
+package meridian.transport.device;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/// A few wrong PINs lock a token, whichever files they come from. So its keys log in by turns, and a PIN that was
+/// refused is tried again only from a file that has been written since.
+final class Login {
+    @FunctionalInterface
+    interface Token {
+        void logIn(String pin) throws DeviceException;
+    }
+
+    /// @param files when each that has held the PIN since was written
+    private record Refusal(DeviceException cause, Map<Path, Long> files) {}
+
+    private final Map<String, Refusal> refusals = new HashMap<>();
+
+    synchronized void attempt(Path pinFile, Supplier<String> reading, Token token) throws DeviceException {
+        long fileMillis = pinFile.toFile().lastModified();
+        String pin = reading.get();
+        Refusal earlier = refusals.get(pin);
+        if (earlier != null && earlier.files.computeIfAbsent(pinFile, _ -> fileMillis) == fileMillis)
+            throw earlier.cause;
+        try {
+            token.logIn(pin);
+            refusals.remove(pin);
+        } catch (DeviceException e) {
+            if (e.refusesThePin()) refusals.put(pin, new Refusal(e, new HashMap<>(Map.of(pinFile, fileMillis))));
+            throw e;
+        }
+    }
+}

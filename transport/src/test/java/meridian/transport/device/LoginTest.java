@@ -1,0 +1,33 @@
+package meridian.transport.device;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoginTest {
+    @Test
+    void aStalePinIsTriedOnceHoweverManyFilesHoldItAndAgainOnceOneIsWritten(@TempDir Path dir) throws Exception {
+        var login = new Login();
+        var tries = new AtomicInteger();
+        Login.Token token = _ -> {
+            if (tries.incrementAndGet() == 1) throw new DeviceException("C_Login", 0xA0);
+        };
+        for (String bank : List.of("alder", "birch", "cedar")) {
+            Path file = Files.createFile(dir.resolve(bank));
+            assertThrows(DeviceException.class, () -> login.attempt(file, () -> "1234", token));
+        }
+        assertEquals(1, tries.get());
+
+        Files.setLastModifiedTime(dir.resolve("birch"), FileTime.fromMillis(1000));
+        login.attempt(dir.resolve("birch"), () -> "1234", token);
+        login.attempt(dir.resolve("alder"), () -> "1234", token);
+        assertEquals(3, tries.get());
+    }
+}
