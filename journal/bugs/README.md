@@ -1,7 +1,7 @@
 # Bugs
 
 One note for each bug: how it showed, its cause and its cure. A note describes the code of its time. The open ones are in
-[the known issues](../../docs/known-issues.md), and the decisions in [the journal](../README.md).
+[the known issues](../../README.md#known-issues), and the decisions in [the journal](../README.md).
 
 ## Ordering, membership and watchers
 

@@ -17,7 +17,7 @@ import meridian.testkit.KnownBug;
 import meridian.testkit.evidence.Witnesses.Party;
 import org.junit.jupiter.api.Test;
 
-/// What holds where both halves of an offence reach honest parties and no proof can be promised: see docs/limits.md.
+/// What holds where both halves of an offence reach honest parties and no proof follows, by a limit or a known bug.
 class LimitsOfProofsTest {
     private final Witnesses world = new Witnesses();
     private final Party one = world.node("core-4", List.of(), "core-6");

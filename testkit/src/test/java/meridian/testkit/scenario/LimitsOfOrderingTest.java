@@ -23,7 +23,7 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 
-/// What holds at the limits of ordering and membership, which docs/limits.md argues.
+/// What holds at the limits of ordering and membership, which docs/limits.md argues, and two known stops.
 class LimitsOfOrderingTest {
     @Test
     void aViewWhoseProposerSignedTwoBranchesWaitsOnlyUntilOneMoreMemberReturns() {

@@ -4,6 +4,7 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.ExpectedFailure.promise;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.Consumer;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.seat.OrderingSettings;
@@ -133,6 +135,22 @@ class SlowDisksTest {
         assertCalmFor20Seconds(consortium);
     }
 
+    /// The disks differ by about one part in a hundred, so that their syncs drift apart as real ones do.
+    @Test
+    @KnownBug("which was slow")
+    void nobodyIsSwappedOutWhenAllDisksAreEquallySlow() {
+        Consortium consortium = busy(Simulation.withSeed(1).standbys(1).parameter(Parameter.SLOWNESS_MILLIS, 3000));
+        consortium.runFor(ofSeconds(1));
+        List<SimNode> members = consortium.members();
+        long epoch = consortium.committee().epoch();
+        List<SimNode> nodes = consortium.nodes();
+        for (int i = 0; i < nodes.size(); i++) nodes.get(i).disk().steadySyncs(ofMillis(600 + 2 * i));
+
+        var _ = consortium.runUntil(ofSeconds(100), () -> consortium.committee().epoch() > epoch);
+
+        promise(() -> assertEquals(members, consortium.members(), SwapTest.acts(consortium)::toString));
+    }
+
     @Test
     void aSlowDiskThatNoQuorumNeedsStretchesNoTimeoutAfterAStorm() {
         Consortium consortium = afterAStorm(7, member -> member.disk().steadySyncs(ofSeconds(2)));
@@ -195,12 +213,13 @@ class SlowDisksTest {
         assertTrue(consortium.height() > height);
     }
 
-    /// Each new segment takes several syncs, so they have their real size.
     private static Consortium busyWith(int seats, int standbys) {
-        Consortium consortium = Simulation.withSeed(1)
-                .cores(seats)
-                .standbys(standbys)
-                .banks(2)
+        return busy(Simulation.withSeed(1).cores(seats).standbys(standbys));
+    }
+
+    /// Each new segment takes several syncs, so they have their real size.
+    private static Consortium busy(Simulation plan) {
+        Consortium consortium = plan.banks(2)
                 .tuned(tuning -> tuning.with(
                         OrderingSettings.DEFAULT.with(tuning.ordering().timing())))
                 .start();
