@@ -39,7 +39,6 @@ import meridian.protocol.agent.AgentView;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
-import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Direction;
@@ -331,11 +330,6 @@ public final class Gateway implements Receiver {
     /// The proven version of a certified block's header. Release 1.0.0 made its blocks in version 1.
     public CompletableFuture<Integer> blockVersion(long height, Duration timeout) {
         return call(timeout, deadline -> engine.reads.whileLive(() -> engine.reads.blockVersion(height, deadline)));
-    }
-
-    /// The heap that it shares with the other gateways of its process, for work that no caller is charged for.
-    public Budget budget() {
-        return environment.heap().process().queues();
     }
 
     /// What it shares with the other gateways of its process.

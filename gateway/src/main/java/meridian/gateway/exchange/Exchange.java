@@ -70,8 +70,8 @@ public final class Exchange {
             SaltKeys keys,
             Supplier<Translator> translator) {
         this.loop = loop;
-        allowance = new Allowance(gateway.budget().newShare());
-        letters = gateway.budget().newShare();
+        allowance = new Allowance(gateway.budgets().queues().newShare());
+        letters = gateway.budgets().letters().newShare();
         unreadable = new Unreadable(gateway, loop);
         post = new Post(gateway, loop, random, this::read);
         offers = new Offers(gateway, loop, post);

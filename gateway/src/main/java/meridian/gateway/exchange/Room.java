@@ -26,7 +26,7 @@ final class Room {
         this(gateway, inAll, Budget.unbounded().newShare());
     }
 
-    /// On the heap, where all rooms of a process leave half of its budget to the banks' own payments.
+    /// On the heap, where it is no larger than what the other rooms of the process leave.
     Room(Gateway gateway, long inAll, Budget.Share heap) {
         this.gateway = gateway;
         this.inAll = inAll;
@@ -34,7 +34,7 @@ final class Room {
     }
 
     boolean admits(int bank, int weight) {
-        long half = Math.clamp(bytes + heap.share().freeBeyondHalf(), 4L * LEAST_ASSURED_BYTES, inAll) / 2;
+        long half = Math.clamp(bytes + heap.share().freeBytes(), 4L * LEAST_ASSURED_BYTES, inAll) / 2;
         long assured = Math.clamp(half / gateway.roster().banks().size(), LEAST_ASSURED_BYTES, half / 2);
         return new SharedRoom(half, assured).admits(weight, bytesByBank.getOrDefault(bank, 0L), bytes);
     }

@@ -60,9 +60,9 @@ public final class Budget {
             return new Claim(this);
         }
 
-        /// How much all holders may yet take before half of the budget is held. It may be negative.
-        public long freeBeyondHalf() {
-            return totalBytes() / 2 - heldBytes();
+        /// What no holder has. It may be negative.
+        public long freeBytes() {
+            return totalBytes() - heldBytes();
         }
 
         public boolean hasRoomFor(long bytes) {
@@ -71,11 +71,11 @@ public final class Budget {
             }
         }
 
-        /// Whether one claim may go from this size to that. None is judged as over a third of the budget, so a small
+        /// Whether one claim may go from this size to that. None is judged as over a quarter of the budget, so a small
         /// heap
         /// still takes the largest request when it has little else to do.
         private boolean fits(long before, long after) {
-            long more = Math.min(after, room.total() / 3) - before;
+            long more = Math.min(after, room.total() / 4) - before;
             return room.admits(0, held + more, all + more);
         }
 
