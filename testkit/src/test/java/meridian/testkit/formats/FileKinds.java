@@ -11,7 +11,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /// The kinds of file under a folder: their paths with numbers as `#`, and of a JSON file its fields and format too.
 public final class FileKinds {
-    /// What 3.0.0 also writes, though its recorded ledgers happen to lack it.
+    /// What 4.0.0 also writes, though its recorded ledgers happen to lack it.
     private static final Set<String> ALSO_RELEASED = Set.of(
             "cluster/NODE/log",
             "cluster/NODE/pid",
@@ -20,6 +20,8 @@ public final class FileKinds {
             "cluster/NODE/data/evidence/#.votes",
             "cluster/NODE/data/lineage/unproved",
             "cluster/NODE/data/snapshots/audited",
+            "cluster/NODE/data/snapshots/changes-#",
+            "cluster/NODE/data/snapshots/changing",
             "cluster/NODE/data/snapshots/fetching",
             "cluster/NODE/data/snapshots/writing",
             "cluster/gateway-#/data/B#/backing-up/*",
@@ -46,8 +48,8 @@ public final class FileKinds {
     private static String kindOf(String path) {
         return path.replaceFirst("^node/", "cluster/NODE/data/")
                 .replaceAll("(core|standby|watcher)-[0-9]+", "NODE")
-                .replaceAll("(/index|/days\\.[^/]+|/manifests|/backing-up)/.*", "$1/*")
-                .replaceAll("[0-9a-f]{16,}|(?<!format-|days\\.|day-ends\\.)[0-9]+", "#")
+                .replaceAll("(/index|/(days|credits)\\.[^/]+|/manifests|/backing-up)/.*", "$1/*")
+                .replaceAll("[0-9a-f]{16,}|(?<!format-|credits\\.|letters\\.|days\\.|day-ends\\.)[0-9]+", "#")
                 .replaceAll("#(-#)+", "#");
     }
 

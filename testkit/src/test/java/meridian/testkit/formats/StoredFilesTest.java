@@ -20,23 +20,33 @@ import meridian.replica.port.Disk;
 import meridian.replica.storage.RecordLog;
 import meridian.replica.storage.SnapshotFile;
 import meridian.replica.storage.StoredBlock;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/// What the previous release stored is read, and written again byte for byte, so a process can go back to it.
-/// `ThirdReleaseTest` looks for files that it would not know, and `SealedBytesTest` at sealed segments.
+/// What the last two releases stored is read, and written again byte for byte, so a process can go back.
+/// `FourthReleaseTest` looks for files that it would not know, and `SealedBytesTest` at sealed segments.
+@ParameterizedClass
+@ValueSource(strings = {"3.0.0", "4.0.0"})
 class StoredFilesTest {
     private static final Map<String, Codec> CODECS = Codec.all();
 
     @TempDir
-    static Path dir;
+    Path dir;
 
-    @BeforeAll
-    static void unpack() throws IOException {
-        try (var zip = FileSystems.newFileSystem(Path.of("src/test/fixtures/3.0.0.zip"));
+    private final String release;
+
+    StoredFilesTest(String release) {
+        this.release = release;
+    }
+
+    @BeforeEach
+    void unpack() throws IOException {
+        try (var zip = FileSystems.newFileSystem(Path.of("src/test/fixtures", release + ".zip"));
                 var entries = Files.walk(zip.getPath(""))) {
             for (Path entry : entries.skip(1).toList()) Files.copy(entry, dir.resolve(entry.toString()));
         }
@@ -67,11 +77,11 @@ class StoredFilesTest {
 
     @Test
     void snapshots() throws IOException {
-        assertAllSame(contentsOf("**/snapshots/state-*"), StoredFilesTest::copyOfSnapshot);
+        assertAllSame(contentsOf("**/snapshots/state-*"), this::copyOfSnapshot);
     }
 
     /// The frames after the first are chunks, in any order, and the label of each has its index in the low bits.
-    private static byte[] copyOfSnapshot(byte[] bytes) {
+    private byte[] copyOfSnapshot(byte[] bytes) {
         Disk disk = FileDisk.at(dir);
         try (Disk.File original = disk.open("original");
                 Disk.File copy = disk.open("copy")) {
@@ -104,7 +114,7 @@ class StoredFilesTest {
                     bytes, rewrite.apply(bytes), "A released layout never changes. Give the new form a new name.");
     }
 
-    private static List<byte[]> recordsOf(String log) throws Exception {
+    private List<byte[]> recordsOf(String log) throws Exception {
         var records = new ArrayList<byte[]>();
         Disk folder = FileDisk.at(dir.resolve("cluster/core-1/data")).folder(log);
         try (var opened = RecordLog.open(folder, 1 << 20, new Random(1))) {
@@ -113,7 +123,7 @@ class StoredFilesTest {
         return records;
     }
 
-    private static List<byte[]> contentsOf(String glob) throws IOException {
+    private List<byte[]> contentsOf(String glob) throws IOException {
         var contents = new ArrayList<byte[]>();
         try (var files = Files.walk(dir)) {
             for (Path file : files.filter(dir.getFileSystem().getPathMatcher("glob:" + glob)::matches)

@@ -34,7 +34,7 @@ import meridian.gateway.sdk.InboxMessage;
 import meridian.gateway.sdk.Messages;
 import meridian.gateway.sdk.Sent;
 import meridian.protocol.crypto.Ed25519;
-import meridian.protocol.genesis.NewForms;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
@@ -55,7 +55,7 @@ class OldIdsTest {
     Path dir;
 
     @ParameterizedTest
-    @CsvSource({"1.0.0-messages, 100020.83", "2.0.0-messages, 100020.83", "3.0.0, 100018.58"})
+    @CsvSource({"1.0.0-messages, 100020.83", "2.0.0-messages, 100020.83", "3.0.0, 100018.58", "4.0.0, 100010.62"})
     void nothingPaysAgain(String release, String payeesBalance) throws Exception {
         Cluster cluster = unpack(Path.of("src/test/fixtures", release + "-killed.zip"), dir);
         for (String proof : List.of("receipt.json", "balance.json"))
@@ -64,12 +64,17 @@ class OldIdsTest {
         try (var turns = FileChannel.open(PORTS_LOCK, CREATE, WRITE);
                 var _ = turns.lock();
                 var live = LiveCluster.reopen(cluster.dir())) {
+            // Messages between banks came with the register of agents.
+            boolean hasExchanges = Files.exists(dir.resolve("exchanges"));
+            if (hasExchanges) FourthReleaseTest.assertWaitingMessagesArrive(live);
             resendByEveryRoute(live, payeesBalance, false);
             wipeTheGateway(live);
             resendByEveryRoute(live, payeesBalance, false);
 
-            live.run("propose rules " + NewForms.RULES + " --in 2s --enact").succeeded();
-            live.run("propose agents --enact").succeeded();
+            live.run("propose rules " + FourthRules.VERSION + " --in 2s --enact")
+                    .succeeded();
+            if (hasExchanges) FourthReleaseTest.assertExchangesStand(live, dir);
+            else live.run("propose agents --enact").succeeded();
             resendByEveryRoute(live, payeesBalance, true);
             wipeTheGateway(live);
             resendByEveryRoute(live, payeesBalance, true);

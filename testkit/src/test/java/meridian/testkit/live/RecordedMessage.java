@@ -25,7 +25,8 @@ record RecordedMessage(String name, String bank, String xml, String report) {
                 messages.add(new RecordedMessage(name, bank, Files.readString(file), report));
             }
         }
-        assertEquals(21, messages.size());
+        // Since 4.0.0 an agent cannot move within a recording.
+        assertEquals(Files.exists(archive.resolve("exchanges")) ? 18 : 21, messages.size());
         return messages;
     }
 
