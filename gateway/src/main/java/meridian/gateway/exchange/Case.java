@@ -133,7 +133,24 @@ final class Case {
     /// may share a
     /// member id and a `TxId`, so there the amount must agree, and with neither name nothing can be told.
     boolean wasPaidBy(Fate other) {
-        return other.isCredit() && isNamed && (other.amount() == amount || (hasUetr && other.isSealed()));
+        return other.isCredit()
+                && isNamed
+                && (other.amount() == amount || (hasUetr && other.isSealed() && isCoveredBy(other.amount())));
+    }
+
+    /// Whether it must wait for the end of another offer under its id.
+    boolean waitsFor(Case other) {
+        return other.isAdmitted
+                && !other.isOverdue
+                && (other.code == null || other.isAccepted())
+                && other.payment.equals(payment)
+                && isCoveredBy(other.amount);
+    }
+
+    /// Charges can make one route's amount less than another's. But any bank may know a UETR, and must not end its
+    /// payment with a cent.
+    private boolean isCoveredBy(long otherAmount) {
+        return otherAmount >= amount - amount / 2;
     }
 
     boolean isMadeBy(int payer, Note.Offer offer) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,14 @@ final class Credits {
 
     List<Fate> fatesOf(UUID id) {
         return store.fatesOf(id);
+    }
+
+    OptionalLong debtorOf(Ticket.Ref offer) {
+        return store.debtorOf(offer);
+    }
+
+    void keepDebtorOf(Case paid) {
+        store.keepDebtor(paid.ticket.ref(), paid.route.debtor().accountDigest());
     }
 
     /// The payments from and to this bank that have a UETR, and would have this id without it.

@@ -280,9 +280,9 @@ final class Desk implements Credits.Listener {
             lapse(offer);
             return;
         }
-        // The system sees one offer of a payment at a time, so that a verdict by UETR is never in doubt.
+        // The system sees one offer of a payment at a time.
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
-            if (other.isAdmitted && !other.isOverdue && other.payment.equals(offer.payment)) {
+            if (offer.waitsFor(other)) {
                 inDoubt.remove(offer);
                 return;
             }
@@ -399,6 +399,7 @@ final class Desk implements Credits.Listener {
         putAway(offer);
         close(offer);
         names.ended(offer);
+        if (fate.isCredit()) credits.keepDebtorOf(offer);
         // Another of the bank's gateways may have handed out one that is only admitted here.
         if (fate.isCredit() || (!offer.isAdmitted && !offer.isKnownToSystem())) return;
         credits.remember(fate);

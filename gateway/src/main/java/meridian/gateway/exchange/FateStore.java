@@ -3,6 +3,7 @@ package meridian.gateway.exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import meridian.client.Feed;
 
@@ -33,6 +34,12 @@ public interface FateStore extends AutoCloseable {
     Optional<Fate> lastNamed(long name, int payer);
 
     void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position);
+
+    /// The digest of the debtor's account in an offer, if this gateway has kept it.
+    OptionalLong debtorOf(Ticket.Ref offer);
+
+    /// It follows from the offer's content, so no restart of the ledger voids it.
+    void keepDebtor(Ticket.Ref offer, long digest);
 
     /// Drops all from this position's height on, and then takes that position.
     void rewind(Position position);

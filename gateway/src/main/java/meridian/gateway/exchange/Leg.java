@@ -39,6 +39,8 @@ record Leg(
         boolean isSealed,
         @Nullable Obstacle doubt) {
     private static final Original.Place NOWHERE = new Original.Place(0, 0);
+    /// The version of an id that is no UETR.
+    private static final int DERIVED = 8;
     private static final Verdict FORGOTTEN = Verdict.pending(Reasons.ID_EXPIRED);
 
     /// Of what this bank has been paid, has paid or was offered.
@@ -95,6 +97,11 @@ record Leg(
 
     boolean isPaid() {
         return to != null;
+    }
+
+    /// Two transactions with a UETR each are two payments.
+    boolean mayBeCopiedBy(Leg paid) {
+        return (amount == 0 || amount == paid.amount) && (id.version() == DERIVED || paid.id.version() == DERIVED);
     }
 
     /// A bank uses an id once.

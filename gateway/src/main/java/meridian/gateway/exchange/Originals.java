@@ -13,11 +13,15 @@ import java.util.stream.Stream;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.core.Gateway;
+import meridian.gateway.iso.Customer;
+import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.protocol.agent.CutOver;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the payments that a bank's messages quote, by the ledger alone, so each of its gateways finds the same. The
 /// ledger knows a payment by its id, by its place, and by the short name of its `TxId`. Each of these that is quoted
@@ -44,43 +48,86 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
 
     CompletableFuture<List<Leg>> legsOf(Original quoted, Source source, Duration timeout) {
         UUID id = quoted.id();
-        // Beside a UETR only a TxId leaves a trace on the ledger.
-        List<UUID> derived = id == null || quoted.hasTxId()
-                ? quoted.derivedIds(gateway.genesis().roster())
-                : List.of();
         CompletableFuture<List<Leg>> none = completedFuture(List.of());
         CompletableFuture<List<Leg>> direct = id != null
                 ? source.under(List.of(id), false)
                 : quoted.placeInLedger()
                         .map(place -> at(place, source, timeout))
                         .orElse(none);
+        List<UUID> derived = quoted.derivedIds(gateway.genesis().roster());
         return direct.thenCombine(
-                derived.isEmpty() ? none : source.under(derived, quoted.hasTxId()),
-                (found, byText) ->
-                        Leg.distinct(Stream.concat(found.stream(), id == null ? byText.stream() : Stream.of())
-                                .map(leg -> quoted.placeInLedger().stream().allMatch(leg.place()::equals)
-                                                && (derived.isEmpty() || agreesWithText(leg, quoted, byText))
-                                        ? leg
-                                        : leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS))));
+                        derived.isEmpty() ? none : source.under(derived, quoted.hasTxId()),
+                        (found, byText) -> Leg.distinct(Stream.concat(
+                                        found.stream(),
+                                        // A UETR that finds nothing may be of a payment whose copy has paid without it.
+                                        byText.stream().filter(leg -> id == null || (found.isEmpty() && leg.isPaid())))
+                                .map(leg -> weighed(leg, quoted, derived.isEmpty() ? null : byText))))
+                .thenCompose(legs -> checked(legs, quoted, timeout));
     }
 
-    /// A place alone is weak, since a sender's own `ClrSysRef` may look like one, so a `TxId` beside it must be
-    /// this payment's. A UETR is not given by chance, and only another payment with that `TxId` speaks against it.
-    /// Neither a rejection nor a payment from before the cut-over shows its `TxId`.
-    private boolean agreesWithText(Leg leg, Original quoted, List<Leg> byText) {
-        if (!leg.isPaid() || byText.stream().anyMatch(leg::is)) return true;
+    /// @param byText null if the quote has too little to look for
+    private Leg weighed(Leg leg, Original quoted, @Nullable List<Leg> byText) {
+        if (!quoted.placeInLedger().stream().allMatch(leg.place()::equals)
+                || (quoted.id() != null && !leg.id().equals(quoted.id())))
+            return leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS);
+        if (byText == null) return leg;
+        List<Leg> others = byText.stream()
+                .filter(other -> other.isPaid() && other.payer() == leg.payer() && !other.is(leg))
+                .toList();
+        if (!leg.isPaid()) {
+            boolean isSingledOut = quoted.id() != null || quoted.placeInLedger().isPresent();
+            return isSingledOut && others.stream().anyMatch(leg::mayBeCopiedBy)
+                    ? leg.inDoubt(Obstacle.POSSIBLE_DUPLICATE)
+                    : leg;
+        }
+        if (byText.stream().anyMatch(leg::is)) return leg;
+        // A sender's own ClrSysRef may look like a place, so a TxId beside one must find it, if any TxId can.
         CutOver cutOver = gateway.agents().cutOver();
-        if (quoted.id() == null
+        boolean isMissed = quoted.id() == null
                 && quoted.hasTxId()
                 && cutOver != null
-                && leg.place().height() > cutOver.height()) return false;
-        return byText.stream().noneMatch(other -> other.isPaid() && other.payer() == leg.payer());
+                && leg.place().height() > cutOver.height();
+        return isMissed || !others.isEmpty() ? leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS) : leg;
     }
 
-    /// Whether this bank was asked before it was credited.
-    CompletableFuture<Boolean> wasOffered(Leg credit, Duration timeout) {
+    /// By each payment's [IdentifierCheck]. Several of one payer stay as they are, so that no bank can make this
+    /// costly.
+    private CompletableFuture<List<Leg>> checked(List<Leg> legs, Original quoted, Duration timeout) {
+        if (!IdentifierCheck.appliesTo(quoted.references())) return completedFuture(legs);
+        Map<Integer, List<Leg>> byPayer = legs.stream()
+                .filter(leg -> leg.isPaid() && leg.isSealed() && leg.doubt() == null)
+                .collect(Collectors.groupingBy(Leg::payer));
+        List<CompletableFuture<Leg>> all = legs.stream()
+                .map(leg -> List.of(leg).equals(byPayer.get(leg.payer()))
+                        ? checked(leg, quoted, timeout)
+                        : completedFuture(leg))
+                .toList();
+        return CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> all.stream().map(CompletableFuture::join).toList());
+    }
+
+    private CompletableFuture<Leg> checked(Leg paid, Original quoted, Duration timeout) {
+        return gateway.receiptAt(paid.place().height(), paid.place().index(), timeout)
+                .thenApply(receipt -> receipt.operation() instanceof Operation.Transfer transfer
+                                && !IdentifierCheck.allows(quoted.references(), transfer.id(), transfer.reference())
+                        ? paid.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS)
+                        : paid);
+    }
+
+    /// Whether a credit was offered to this bank, and may have had these as its debtor. Only a gateway that had
+    /// the offer knows its debtor, since no node may be able to test a guess at that.
+    CompletableFuture<Boolean> mayHaveBeenOfferedBy(List<Customer> debtors, Leg credit, Duration timeout) {
         return entryAt(credit.place(), timeout)
-                .thenApply(found -> found.filter(credits::isAcceptedCredit).isPresent());
+                .thenApplyAsync(
+                        found -> found.filter(credits::isAcceptedCredit)
+                                .map(entry -> credits.debtorOf(
+                                        Fate.ofCredit(entry, true).ref()))
+                                .filter(kept -> kept.isEmpty()
+                                        || debtors.stream()
+                                                .allMatch(each ->
+                                                        !each.hasAccount() || each.accountDigest() == kept.getAsLong()))
+                                .isPresent(),
+                        loop::post);
     }
 
     /// What the bank has been paid or offered under these ids, and what has their short name in either direction.

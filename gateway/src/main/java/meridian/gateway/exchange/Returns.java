@@ -207,8 +207,9 @@ final class Returns {
             Obstacle doubt = sent.doubtAbout(paid.credit(), request.translator);
             if (doubt == null) return claim(paid.credit());
             return originals
-                    .wasOffered(paid, timeLeft())
-                    .thenCompose(wasOffered -> wasOffered ? claim(paid.credit()) : completedFuture(Optional.of(doubt)));
+                    .mayHaveBeenOfferedBy(
+                            List.of(sent.parties().creditor(), sent.parties().formerDebtor()), paid, timeLeft())
+                    .thenCompose(may -> may ? claim(paid.credit()) : completedFuture(Optional.of(doubt)));
         }
 
         private CompletableFuture<Optional<Obstacle>> claim(Return.Credit paid) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import meridian.client.UnavailableException;
@@ -155,6 +156,24 @@ final class RocksFates implements FateStore {
     }
 
     @Override
+    public OptionalLong debtorOf(Ticket.Ref offer) {
+        return read(debtorKeyOf(offer), in -> OptionalLong.of(in.i64()), OptionalLong.empty());
+    }
+
+    @Override
+    public void keepDebtor(Ticket.Ref offer, long digest) {
+        var _ = access(open -> {
+            open.put(unlogged, debtorKeyOf(offer), new Writer().i64(digest).toBytes());
+            return digest;
+        });
+    }
+
+    /// It is shorter than an id.
+    private static byte[] debtorKeyOf(Ticket.Ref offer) {
+        return Arrays.copyOf(offer.encoded(), 2 * Long.BYTES - 1);
+    }
+
+    @Override
     public void rewind(Position position) {
         var _ = access(open -> {
             try (RocksIterator rows = open.newIterator()) {
@@ -168,7 +187,7 @@ final class RocksFates implements FateStore {
 
     private void rewind(RocksDB open, RocksIterator row, long height) throws RocksDBException {
         byte[] key = row.key();
-        // The position and the owner have shorter keys.
+        // The position, the owner and debtors have shorter keys.
         if (key.length < 2 * Long.BYTES) return;
         List<Fate> all = Reader.decode(
                 row.value(),

@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.protocol.crypto.Sha256;
 
 /// A debtor or creditor: its agent, and its account there. What the transaction does not give is empty.
 ///
@@ -11,6 +12,14 @@ import java.util.stream.IntStream;
 public record Customer(Agent agent, boolean hasNoAgent, String iban, String number, List<String> qualifiers) {
     public boolean hasAccount() {
         return !iban.isEmpty() || !number.isEmpty();
+    }
+
+    /// The same wherever its account's IBAN or number is repeated.
+    public long accountDigest() {
+        return Sha256.of(
+                        "quoted-account/1",
+                        out -> out.text(Identifiers.compact(iban)).text(Content.normalised(number)))
+                .a();
     }
 
     /// Whether its account is spelled as the original's, less any qualifiers.

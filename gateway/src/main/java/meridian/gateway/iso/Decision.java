@@ -23,7 +23,10 @@ public sealed interface Decision {
     /// A transfer for which the payee's bank is not asked.
     record Pay(UUID id, Hash content, Instruction instruction) implements Write {
         private Reference reference(Seal seal, Payers payers, boolean isAccepted) {
-            return seal.paying(instruction.variants().version(), isAccepted, new Kinship(instruction, payers).names());
+            return IdentifierCheck.addedTo(
+                    seal.paying(instruction.variants().version(), isAccepted, new Kinship(instruction, payers).names()),
+                    id,
+                    instruction.identity());
         }
 
         @Override

@@ -36,7 +36,7 @@ public record Seal(Reference reference, String salt, int mask) {
     private static final byte NAMED_AND_ACCEPTED = SealNames.NAMED_AND_ACCEPTED;
     private static final int LIKELY_VERSIONS = 20;
     private static final int NAME_AT = Reference.MAX_BYTES - Long.BYTES;
-    private static final int TAIL_AT = Reference.MAX_BYTES + 1;
+    private static final int TAIL_AT = SealNames.NAMES_AT;
     private static final Pattern CODE = Pattern.compile("[A-Z0-9]{1,4}");
     private static final int CODE_AT = Reference.MAX_BYTES - 4;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
@@ -78,7 +78,7 @@ public record Seal(Reference reference, String salt, int mask) {
 
     private static Reference lengthened(Reference head, List<Long> tail) {
         var bytes = ByteBuffer.allocate(TAIL_AT + tail.size() * Long.BYTES);
-        bytes.put(head.bytes()).put(SealNames.countByte(tail.size()));
+        bytes.put(head.bytes()).put(SealNames.countByte(tail.size())).position(TAIL_AT);
         tail.forEach(bytes::putLong);
         return Reference.of(bytes.array());
     }

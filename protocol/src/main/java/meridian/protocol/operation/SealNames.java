@@ -5,8 +5,8 @@ import java.util.UUID;
 /// The *names* that a transfer's seal gives its payment, of 8 bytes each. A bank's gateways index an applied transfer
 /// under an id for each, so that they find it from a copy that has another id. The ledger gives them no meaning.
 ///
-/// A *short* seal is a reference of 32 bytes, and ends in one name if it has one of two tags. A *long* one goes on with
-/// a byte that counts its names, and then those. No plain reference is that long.
+/// A *short* seal is a reference of 32 bytes, and ends in one name if it has one of two tags. A *long* one goes on
+/// with a byte that counts its names, a check of its identifiers, and then the names. No plain reference is that long.
 public final class SealNames {
     public static final int MOST = 6;
     public static final byte NAMED = 0x0F;
@@ -15,7 +15,13 @@ public final class SealNames {
     /// The high half of every name's id. Callers are refused ids that begin like it.
     public static final long ID_HIGH = 0x6d61726b7321f001L;
 
-    public static final int LONGEST_SEAL_BYTES = Reference.MAX_BYTES + 1 + MOST * Long.BYTES;
+    /// With the count, they are fewer than a name has.
+    public static final int CHECK_BYTES = 6;
+
+    /// In a long seal.
+    public static final int NAMES_AT = Reference.MAX_BYTES + 1 + CHECK_BYTES;
+
+    public static final int LONGEST_SEAL_BYTES = NAMES_AT + MOST * Long.BYTES;
 
     private static final int NO_NAMES = 0xA0;
     private static final long ODD = 0x9E3779B97F4A7C15L;
@@ -54,7 +60,7 @@ public final class SealNames {
 
     static boolean isLongSeal(int length, byte countByte) {
         int names = Byte.toUnsignedInt(countByte) - NO_NAMES;
-        return names >= 0 && names <= MOST && length == Reference.MAX_BYTES + 1 + names * Long.BYTES;
+        return names >= 0 && names <= MOST && length == NAMES_AT + names * Long.BYTES;
     }
 
     private static long idLow(long name, long amount) {

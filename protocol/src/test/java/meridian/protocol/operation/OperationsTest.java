@@ -51,7 +51,8 @@ class OperationsTest {
 
     @Test
     void onlyAGatewaysOwnTransferOrCancelHasALongSeal() {
-        var seal = new Reference(LONGEST.hex() + "a2" + "0000000000000005" + "0000000000000006");
+        var seal = new Reference(
+                LONGEST.hex() + "a2" + "00".repeat(SealNames.CHECK_BYTES) + "0000000000000005" + "0000000000000006");
         var sealed = new Operation.Transfer(ID, OWN, OTHER, 7, 9, seal, false);
         byte[] packed = new OperationsBuilder(3).addSealed(sealed).bytes();
         var cursor = new OperationCursor(3, packed);

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -12,11 +13,13 @@ import java.util.stream.Collectors;
 import meridian.client.UnavailableException;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.FateStore;
+import meridian.gateway.exchange.Ticket;
 
 /// A gateway's index of credits. It outlives every other process, since a real one may be lost with any.
 final class SimFates implements FateStore {
     private final Map<UUID, List<Fate>> byId = new HashMap<>();
     private final Set<Named> byName = new LinkedHashSet<>();
+    private final Map<Ticket.Ref, OptionalLong> debtors = new HashMap<>();
     private Position position = Position.START;
     private int processes;
     long lookUps;
@@ -66,6 +69,16 @@ final class SimFates implements FateStore {
     }
 
     @Override
+    public OptionalLong debtorOf(Ticket.Ref offer) {
+        return debtors.getOrDefault(offer, OptionalLong.empty());
+    }
+
+    @Override
+    public void keepDebtor(Ticket.Ref offer, long digest) {
+        debtors.put(offer, OptionalLong.of(digest));
+    }
+
+    @Override
     public void rewind(Position next) {
         byId.replaceAll((_, all) ->
                 all.stream().filter(fate -> fate.height() < next.height()).toList());
@@ -77,6 +90,7 @@ final class SimFates implements FateStore {
     public void clear() {
         byId.clear();
         byName.clear();
+        debtors.clear();
         position = Position.START;
     }
 

@@ -149,6 +149,12 @@ class ConsentApiTest extends FollowUpsOverHttp {
 
         assertEquals(
                 "ACSC", offerAndJudge(sent, id, verdict(id, "ACCP", naming("OrgnlTxRef", "Cdtr", account("222")))));
+        var _ = next("B02", "pacs.002", id);
+        ledger.stop(GATEWAY);
+        ledger.start(GATEWAY);
+        assertEquals(
+                "PDNG unknown_account",
+                send("B02", pacs004("M", part("R", id, "1", naming("RtrChain", "Cdtr", account("112"))))));
         assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1", naming("RtrChain", "Cdtr", account("111"))))));
 
         assertEquals(List.of("999.00", "1001.00"), List.of(balance("B01-99"), balance("B02-99")));
@@ -240,5 +246,53 @@ class ConsentApiTest extends FollowUpsOverHttp {
         String recall =
                 camt056("B01", "B03").replace(agent("Agt", "B01"), tag("Agt", tag("FinInstnId", tag("Nm", "B02"))));
         assertEquals("unknown_bank", post("B01", "/v1/messages", recall).field("reason"));
+    }
+
+    @Test
+    void aUetrDoesNotExcuseAnyOtherIdentifierOfItsTransaction() throws Exception {
+        UUID id = randomUUID();
+        assertEquals(
+                "ACSC",
+                sendUnasked(
+                        "B03",
+                        withBothNames(id, "T13", 13, "5")
+                                .replace("<EndToEndId>", tag("InstrId", "I") + "<EndToEndId>")));
+
+        for (String name : List.of("OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId")) {
+            String wrong = tag(name, "other") + quote(id);
+            assertEquals("PDNG conflicting_identifiers", send("B02", pacs004("M", part("R", wrong, "1"))), name);
+            assertEquals("PDNG conflicting_identifiers", send("B03", pacs028(wrong)), name);
+        }
+
+        String right = tag("OrgnlInstrId", "I")
+                + tag("OrgnlEndToEndId", "R&amp;D &lt;1&gt;")
+                + tag("OrgnlTxId", "T13")
+                + quote(id);
+        assertEquals(
+                List.of("ACSC", "ACSC"),
+                List.of(send("B03", pacs028(right)), send("B02", pacs004("M", part("R", right, "1")))));
+    }
+
+    /// A third bank has paid, or has offered and not been answered.
+    @ParameterizedTest
+    @CsvSource({"0.01, true, ACSC", "0.01, false, ACSC", "7.50, true, RJCT AM05"})
+    void onlyMostOfAPaymentsAmountUnderItsUetrStopsIt(String amount, boolean isPaid, String status) throws Exception {
+        UUID id = randomUUID();
+        if (isPaid) {
+            var _ = pay(id, "B01-14", "B02-14", amount);
+        } else {
+            offer(
+                    "B01",
+                    pacs008("M", transaction(id, "B01-14", "B02-14", amount))
+                            .replace(STAMP, Instant.now().plusSeconds(50).toString()));
+            var _ = next("B02", "pacs.008", id);
+        }
+
+        assertEquals(
+                status,
+                send(
+                        "B03",
+                        pacs009(id, "B03-14")
+                                .replace("</Cdtr>", "</Cdtr>" + tag("CdtrAcct", tag("Id", account("B02-14"))))));
     }
 }

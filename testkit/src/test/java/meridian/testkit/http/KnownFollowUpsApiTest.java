@@ -16,27 +16,17 @@ import org.junit.jupiter.api.Test;
 class KnownFollowUpsApiTest extends FollowUpsOverHttp {
     @Test
     @KnownBug("but was: <ACSC>")
-    void aReturnOfAnOfferIsNotPaidIfItNamesARecipientThatNoDirectoryHas() throws Exception {
+    void aGatewayThatLacksTheOfferPaysNoReturnThatNamesAnUnlistedStranger() throws Exception {
         UUID id = randomUUID();
         String offer = pacs008("M", transaction(id, "B01-1", "B02-1", "2"))
                 .replace(STAMP, Instant.now().toString());
         assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
+        wipeTheGateway();
         String stranger = tag("RtrChain", tag("CdtrAcct", tag("Id", account("4711"))));
 
         String status = send("B02", pacs004("M", part("R", id, "1", stranger)));
 
         ExpectedFailure.promise(() -> assertEquals("PDNG unknown_account", status));
-    }
-
-    @Test
-    @KnownBug("but was: <ACSC>")
-    void aReturnIsNotPaidIfOnlyItsUetrFits() throws Exception {
-        UUID id = randomUUID();
-        assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T", 2, "5")));
-
-        String status = send("B02", pacs004("M", part("R", tag("OrgnlEndToEndId", "another") + quote(id), "1")));
-
-        ExpectedFailure.promise(() -> assertEquals("PDNG conflicting_identifiers", status));
     }
 
     @Test
@@ -53,16 +43,5 @@ class KnownFollowUpsApiTest extends FollowUpsOverHttp {
                         + quote(id)));
 
         ExpectedFailure.promise(() -> assertEquals("RJCT AG03", status));
-    }
-
-    @Test
-    @KnownBug("but was: <RJCT AM05>")
-    void aThirdBanksCentUnderItsUetrHasNoPaymentRejected() throws Exception {
-        String real = pacs009(randomUUID(), "B03-4");
-        assertEquals("ACSC", send("B01", real.replace("B03", "B01").replace(">8<", ">0.01<")));
-
-        String status = send("B03", real);
-
-        ExpectedFailure.promise(() -> assertEquals("ACSC", status));
     }
 }

@@ -239,4 +239,19 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", send("B03", pacs009(id, "B03-25")));
         assertEquals("PDNG ambiguous_original, ACSC", send("B03", both));
     }
+
+    @Test
+    void aRejectionUnderAUetrDoesNotDenyACopyThatWasPaidWithout() throws Exception {
+        UUID id = randomUUID();
+        String original = withBothNames(id, "T26", 26, "8");
+        change("freeze", "B03-26");
+        assertEquals("RJCT AC06", sendUnasked("B03", original));
+        assertEquals("RJCT AC06", send("B03", pacs028(quote(id) + byTxId("T26"))));
+        change("unfreeze", "B03-26");
+        assertEquals("ACSC", sendUnasked("B03", withoutUetr(original)));
+
+        assertEquals("PDNG possible_duplicate", send("B03", pacs028(quote(id) + byTxId("T26"))));
+        assertEquals(
+                "PDNG conflicting_identifiers", send("B02", pacs004("M", part("R", quote(id) + byTxId("T26"), "1"))));
+    }
 }

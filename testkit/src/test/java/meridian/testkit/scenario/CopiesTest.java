@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.TravellingMessages;
@@ -96,7 +97,7 @@ class CopiesTest {
     @CsvSource({"3, 0", "4, 1"})
     void noLongSealIsOrderedBeforeTheSwitch(int rules, long paid) {
         var run = new Run(rules);
-        var seal = new Reference("0801" + "00".repeat(30) + "a0");
+        var seal = new Reference("0801" + "00".repeat(30) + "a0" + "00".repeat(SealNames.CHECK_BYTES));
         var from = new AccountId(0, TravellingMessages.PAYER);
         var to = new AccountId(0, TravellingMessages.PAYEE);
         var _ = run.consortium

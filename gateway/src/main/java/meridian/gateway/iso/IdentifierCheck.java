@@ -1,0 +1,62 @@
+package meridian.gateway.iso;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.gateway.iso.Message.References;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.operation.SealNames;
+
+/// Two bytes of a long seal for each of a transaction's `InstrId`, `EndToEndId` and `TxId`. By them any gateway of
+/// either bank can tell whether a message quotes that payment's, with no copy of the payment. The `MsgId` has none,
+/// since a resend may change it.
+public final class IdentifierCheck {
+    private static final int AT = SealNames.NAMES_AT - SealNames.CHECK_BYTES;
+
+    private IdentifierCheck() {}
+
+    /// A short seal has no room for it.
+    static Reference addedTo(Reference seal, UUID id, Identity identity) {
+        if (!seal.isLongSeal() || identity.identifiers().isEmpty()) return seal;
+        var bytes = ByteBuffer.wrap(seal.bytes()).position(AT);
+        for (String name : List.of(identity.instructionId(), identity.endToEndId(), identity.transactionId()))
+            bytes.putShort(checkOf(id, name));
+        return Reference.of(bytes.array());
+    }
+
+    /// Whether any of the three is given.
+    public static boolean appliesTo(References quoted) {
+        return namesIn(quoted).stream().anyMatch(name -> !name.isEmpty());
+    }
+
+    /// Unless the transfer with this id and reference shows that it has another than one that is given.
+    public static boolean allows(References quoted, UUID id, Reference stored) {
+        if (!stored.isLongSeal()) return true;
+        var bytes = ByteBuffer.wrap(stored.bytes()).position(AT);
+        for (String name : namesIn(quoted)) {
+            short check = bytes.getShort();
+            if (check != 0 && !name.isEmpty() && check != checkOf(id, name)) return false;
+        }
+        return true;
+    }
+
+    private static List<String> namesIn(References quoted) {
+        return Stream.of(quoted.instruction(), quoted.endToEnd(), quoted.transaction())
+                .map(Identity::nameIn)
+                .toList();
+    }
+
+    /// It is 1 for an identifier that is missing, and never 0.
+    private static short checkOf(UUID id, String name) {
+        if (name.isEmpty()) return 1;
+        Hash hash = Sha256.of(
+                "identifier-check/1",
+                out -> out.i64(id.getMostSignificantBits())
+                        .i64(id.getLeastSignificantBits())
+                        .text(name));
+        return (short) Math.max(2, hash.a() >>> (Long.SIZE - Short.SIZE + 1));
+    }
+}
