@@ -22,6 +22,12 @@ ended the process after requests and queues were bounded:
 | A start with no indexes or backups | Each bank asked for up to five pages of its chain at once |
 | Arrays of 20,000 zeros | 40 KB became megabytes of explanations before they were charged |
 
+We first charged a payee's open offers to the same budget as a payer's. In one process a payer could then use up the room that its
+own offers were waiting for.
+
+**Recovery.** In one run, a gateway on four crowded cores was offered 15,000 messages a second for 20 s, and served about 2,300. A
+light load that was started 7 s after the end had a p99 of 25 ms. We did not run 4.0.0 so, and the waits within an overload are no better.
+
 **Not chosen.** `SharedRoom`'s own test lets one taking pass the total. Two large requests could then leave nothing for anyone, so
 `Budget` applies it to the state after the taking. Judging the queue by the requests' sum would turn an array away for the room
 that it was let in with, so the queue is a later stage: it holds requests back, and they do not hold it back.
@@ -30,4 +36,5 @@ that it was let in with, so the queue is a later stage: it holds requests back, 
 small heap an index writes shorter runs, and more receipts are fetched from nodes. The weights are estimates, checked only by
 these runs.
 
-**Tests.** `BudgetTest`, `OutboxTest` and `FullQueueTest.workCountsInTheBudgetForAsLongAsItLivesAndIsRefusedBeyondIt`.
+**Tests.** `BudgetTest`, `OutboxTest`, `GatewayBacklogTest.aWipedGatewayAsksForItsChainOnlyOnceItsProcessHasRoomForAPage` and
+`FullQueueTest.workCountsInTheBudgetForAsLongAsItLivesAndIsRefusedBeyondIt`.
