@@ -20,7 +20,7 @@ class MessageBenchTest {
             assertEquals(0, Json.integer(report, "wrong") + Json.integer(report, "unfinished"), run.err());
             assertEquals(100, report.at("/plain/offered").asDouble(), 1);
             assertEquals(0, report.at("/plain/unfinished").asLong());
-            String accepted = ".*,payee,.*,0c00\\p{XDigit}{60},.*";
+            String accepted = ".*,payee,.*,0c00\\p{XDigit}{60}a\\p{XDigit}+,.*";
             assertTrue(cluster.run("feed B01").succeeded().lines().anyMatch(row -> row.matches(accepted)));
         }
     }
