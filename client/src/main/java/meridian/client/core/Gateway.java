@@ -316,6 +316,16 @@ public final class Gateway implements Receiver {
                                 Optional.ofNullable(engine.reads.find(id).answer()))));
     }
 
+    /// Whether any of these is [#known].
+    public CompletableFuture<Boolean> knowsAny(List<UUID> ids, Duration timeout) {
+        return call(
+                timeout,
+                deadline -> engine.reads.onceOpen(
+                        deadline,
+                        () -> completedFuture(ids.stream()
+                                .anyMatch(id -> engine.reads.find(id).answer() != null))));
+    }
+
     /// The positions of those ids that the bank has used, for the price of one lookup. It covers open ids too, so a
     /// spare asks its writer. They take one turn of the loop, so give a few thousand at most.
     public CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, Duration timeout) {

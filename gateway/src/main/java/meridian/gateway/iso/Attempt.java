@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationsBuilder;
+import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
 /// Carries out one request's decisions, in one submission unless copies race.
@@ -89,7 +91,9 @@ final class Attempt {
     }
 
     CompletableFuture<List<Settlement>> settle(@Nullable Turn turn) {
-        return lookAndWrite(where(this::writes), turn, MOST_SUBMISSIONS)
+        List<Integer> writing = where(this::writes);
+        return withAUsedId(writing)
+                .thenCompose(suspect -> lookAndWrite(suspect, writing, turn, MOST_SUBMISSIONS))
                 .thenCompose(_ -> conclude(where(this::isUnanswered)))
                 .thenApply(_ -> Arrays.asList(settlements));
     }
@@ -154,15 +158,33 @@ final class Attempt {
         return some.stream().filter(this::isUnanswered).toList();
     }
 
-    private CompletableFuture<Void> lookAndWrite(List<Integer> some, @Nullable Turn turn, int submissionsLeft) {
-        return look(some, true, LedgerCalls.ANY_HEIGHT)
+    /// Names are left to the writer. They are many, and what it finds under one is not paid, so no order is lost.
+    private CompletableFuture<List<Integer>> withAUsedId(List<Integer> some) {
+        // A pointer may lead to a transfer that moved nothing, and must not be written for a copy.
+        if (!decider.payers().hasLongSeals()) return completedFuture(some);
+        List<UUID> asked = some.stream()
+                .map(ids::get)
+                .filter(each -> each.size() > 1)
+                .flatMap(List::stream)
+                .filter(id -> id.getMostSignificantBits() != SealNames.ID_HIGH)
+                .toList();
+        return ledger.usedAmong(asked, LedgerCalls.ANY_HEIGHT)
+                .thenApply(used -> some.stream()
+                        .filter(i -> !Collections.disjoint(used, ids.get(i)))
+                        .toList());
+    }
+
+    private CompletableFuture<Void> lookAndWrite(
+            List<Integer> suspect, List<Integer> some, @Nullable Turn turn, int submissionsLeft) {
+        return look(suspect, true, LedgerCalls.ANY_HEIGHT)
                 .thenCompose(_ -> orFail(unsent(some), lookAtEarlier(some)))
                 .thenCompose(_ -> write(some.stream().filter(this::writes).toList(), turn))
                 .thenCompose(overtaken -> tryAgain(overtaken, submissionsLeft - 1));
     }
 
     private CompletableFuture<Void> tryAgain(List<Integer> some, int submissionsLeft) {
-        if (!some.isEmpty() && submissionsLeft > 0) return orFail(some, lookAndWrite(some, null, submissionsLeft));
+        if (!some.isEmpty() && submissionsLeft > 0)
+            return orFail(some, lookAndWrite(some, some, null, submissionsLeft));
         for (int i : some) settlements[i] = Settlement.uncertified(decisions[i].id(), Status.PENDING, CONTENDED);
         return CompletableFuture.allOf();
     }
@@ -237,11 +259,7 @@ final class Attempt {
     ///
     /// @param isSubmittedNext to leave it to the submission to answer a plain resend
     private CompletableFuture<Void> look(List<Integer> some, boolean isSubmittedNext, long minHeight) {
-        List<UUID> asked = some.stream()
-                .map(ids::get)
-                .filter(each -> !isSubmittedNext || each.size() > 1)
-                .flatMap(List::stream)
-                .toList();
+        List<UUID> asked = some.stream().map(ids::get).flatMap(List::stream).toList();
         return ledger.usedAmong(asked, minHeight).thenCompose(used -> {
             var found = new ArrayList<Integer>();
             for (int i : some) {

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -76,9 +77,18 @@ final class Kinship {
     ///
     /// @param given the qualifiers that the transaction has, the best first
     /// @param blanks what stands for none
-    private record Stem(BiFunction<String, String, UUID> withQualifierAndDay, List<String> given, List<String> blanks) {
+    private record Stem(
+            BiFunction<String, String, UUID> withQualifierAndDay,
+            List<String> given,
+            List<String> blanks,
+            Map<List<String>, UUID> made) {
+        Stem(BiFunction<String, String, UUID> withQualifierAndDay, List<String> given, List<String> blanks) {
+            this(withQualifierAndDay, given, blanks, new HashMap<>());
+        }
+
         long name(Naming naming, String qualifier, String day) {
-            return Seal.shortName(withQualifierAndDay.apply(qualifier, day)) + naming.ordinal();
+            UUID id = made.computeIfAbsent(List.of(qualifier, day), _ -> withQualifierAndDay.apply(qualifier, day));
+            return Seal.shortName(id) + naming.ordinal();
         }
 
         List<String> stated() {

@@ -149,8 +149,9 @@ final class LedgerCalls {
         Set<T> known = ConcurrentHashMap.newKeySet();
         var looks = new ArrayList<CompletableFuture<?>>();
         for (T each : some) {
-            for (UUID id : idsOf.apply(each))
-                looks.add(gateway.known(id, timeLeft()).thenAccept(found -> found.ifPresent(_ -> known.add(each))));
+            looks.add(gateway.knowsAny(idsOf.apply(each), timeLeft()).thenAccept(isKnown -> {
+                if (isKnown) known.add(each);
+            }));
         }
         return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new))
                 .handleAsync((_, _) -> some.stream().filter(known::contains).toList(), executor);

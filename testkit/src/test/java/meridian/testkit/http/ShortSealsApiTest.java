@@ -1,9 +1,11 @@
 package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.UUID;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /// The same before the switch to version 4 of the rules.
@@ -11,6 +13,20 @@ class ShortSealsApiTest extends SealsApiTest {
     @Override
     int rules() {
         return 3;
+    }
+
+    /// The cancels that hold its other names point to the first attempt.
+    @Test
+    @KnownBug("but was: <ACSC>")
+    void aCopyOfARetryThatHasLostBothItsUetrAndItsTxIdIsNotPaid() throws Exception {
+        change("freeze", "B03-9");
+        assertEquals("RJCT AC06", sendUnasked("B03", withBothNames(randomUUID(), "T-9", 9, "9")));
+        change("unfreeze", "B03-9");
+        String retry = withBothNames(randomUUID(), "T-9", 9, "9");
+        assertEquals("ACSC", sendUnasked("B03", retry));
+
+        String copy = withoutUetr(retry).replace(tag("TxId", "T-9"), "");
+        promise(() -> assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy)));
     }
 
     /// Release 4.0.0 left no name in the seal of a UETR with no `TxId`.

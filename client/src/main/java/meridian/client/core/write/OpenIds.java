@@ -3,9 +3,9 @@ package meridian.client.core.write;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import meridian.client.Answer;
 import meridian.client.core.port.IdHash;
 import meridian.protocol.operation.OperationCursor;
@@ -27,8 +27,9 @@ final class OpenIds {
 
     private final long seed;
     private final ArrayDeque<Named> namedInOrder = new ArrayDeque<>();
-    private final TreeSet<Named> named =
-            new TreeSet<>(Comparator.comparingLong(Named::low).thenComparingLong(Named::number));
+
+    /// By name, the numbers of its transfers in order.
+    private final Map<Long, ArrayDeque<Long>> named = new HashMap<>();
 
     /// By the number of their first id.
     private final TreeMap<Long, Parcel> parcels = new TreeMap<>();
@@ -60,15 +61,23 @@ final class OpenIds {
     }
 
     private long findNamed(long low) {
-        var holders =
-                named.subSet(new Named(low, 0), new Named(low, Long.MAX_VALUE)).iterator();
-        while (holders.hasNext()) {
-            long number = holders.next().number;
+        ArrayDeque<Long> holders = named.get(low);
+        while (holders != null && !holders.isEmpty()) {
+            long number = holders.getFirst();
             Answer answer = parcel(number).answerAt(slot(number));
             if (answer.isApplied() || !answer.status().isCertified()) return number;
-            holders.remove();
+            forget(new Named(low, number));
         }
         return ABSENT;
+    }
+
+    /// It is the first or the last with its name, unless it has gone already.
+    private void forget(Named holder) {
+        named.computeIfPresent(holder.low, (_, holders) -> {
+            if (holders.getFirst() == holder.number) holders.removeFirst();
+            else if (holders.getLast() == holder.number) holders.removeLast();
+            return holders.isEmpty() ? null : holders;
+        });
     }
 
     /// See `GatewayStore.expect`.
@@ -95,7 +104,8 @@ final class OpenIds {
         if (2 * usedCells >= cells.length) rebuild();
         for (int name = SealNames.countIn(operation); name-- > 0; ) {
             namedInOrder.add(new Named(SealNames.idLow(operation, name), next));
-            named.add(namedInOrder.getLast());
+            named.computeIfAbsent(namedInOrder.getLast().low, _ -> new ArrayDeque<>(1))
+                    .add(next);
         }
         insert(((long) hash(operation.idHigh(), operation.idLow()) << Integer.SIZE)
                 | Integer.toUnsignedLong((int) next++));
@@ -105,16 +115,14 @@ final class OpenIds {
     void forgetThrough(Parcel parcel) {
         floor = Math.max(floor, parcel.firstNumber() + parcel.count());
         parcels.headMap(floor).clear();
-        while (!namedInOrder.isEmpty() && namedInOrder.getFirst().number < floor)
-            named.remove(namedInOrder.removeFirst());
+        while (!namedInOrder.isEmpty() && namedInOrder.getFirst().number < floor) forget(namedInOrder.removeFirst());
     }
 
     /// Forgets the ids of this parcel and of all after it, which were never signed. Their numbers are given again.
     void forgetFrom(Parcel parcel) {
         next = parcel.firstNumber();
         parcels.tailMap(next).clear();
-        while (!namedInOrder.isEmpty() && namedInOrder.getLast().number >= next)
-            named.remove(namedInOrder.removeLast());
+        while (!namedInOrder.isEmpty() && namedInOrder.getLast().number >= next) forget(namedInOrder.removeLast());
         rebuild();
     }
 
