@@ -153,6 +153,8 @@ final class Desk implements Credits.Listener {
 
     /// One that there is no room for is dropped, which its payer takes for silence.
     private void take(Line line, Case made) {
+        if (made.needsNoVerdict() && !credits.hasCaughtUp())
+            line.reply(Note.encode(new Note.Reading(made.ticket.ref())));
         Case known = open.get(made.ticket.ref());
         if (known != null && made.ticket.deadlineMs() <= known.ticket.deadlineMs()) {
             known.madeOn(line);

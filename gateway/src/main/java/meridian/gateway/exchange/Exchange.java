@@ -173,6 +173,7 @@ public final class Exchange {
             switch (Reader.decode(letter, Note.VARIANTS::read)) {
                 case Note.Offer offer -> desk.offered(line, offer);
                 case Note.Answer(SignedVerdict verdict) -> offers.answered(line, verdict);
+                case Note.Reading(Ticket.Ref ref) -> offers.prolong(line.bank(), ref);
                 case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
                 case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
                 case Note.Notice notice -> notices.arrived(line, notice);

@@ -23,7 +23,8 @@ sealed interface Note extends Writable {
             .with(5, Notice.class, Notice::read)
             .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values())))
             .with(7, Copy.class, in -> new Copy(in.u16(), Notice.read(in)))
-            .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in)));
+            .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in)))
+            .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
     record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml) implements Note {
@@ -51,6 +52,14 @@ sealed interface Note extends Writable {
         @Override
         public void write(Writer out) {
             out.put(verdict);
+        }
+    }
+
+    /// From the payee: it can answer this offer only once it has read its feed. Release 4.0.0 drops it unread.
+    record Reading(Ticket.Ref ref) implements Note {
+        @Override
+        public void write(Writer out) {
+            out.put(ref);
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
 import meridian.client.Await;
@@ -39,6 +40,9 @@ record Offering(
     /// After a transaction's deadline, for the cancel to be certified.
     private static final Duration LAST_WORD = Duration.ofSeconds(5);
 
+    /// How much longer a pacs.009 waits for a payee that is reading its feed, unless it has a deadline of its own.
+    private static final Duration READING = Duration.ofMinutes(5);
+
     /// For the message of a transfer to be saved, however short the call.
     private static final long LEAST_TELLING_NANOS = 1_000_000_000;
 
@@ -54,10 +58,12 @@ record Offering(
         List<Instruction> instructions = payments.stream()
                 .map(each -> each.instructionAt(gateway.bank()))
                 .toList();
-        long lastMs =
-                instructions.stream().mapToLong(Instruction::deadlineMs).max().orElse(0);
         var request =
                 new Request(payments, cuttings, allowance.tryHold(cuttings).orElse(null));
+        long lastMs = IntStream.range(0, payments.size())
+                .mapToLong(request::latestMs)
+                .max()
+                .orElse(0);
         Duration longest = request.release == null
                 ? timeout
                 : Collections.max(List.of(timeout, LAST_WORD.plusMillis(Math.max(0, lastMs - loop.wallMillis()))));
@@ -100,20 +106,33 @@ record Offering(
             Ticket ticket = vouchers.issue(payee, pay.id(), sent.amount(), seal, sent.deadlineMs());
             refs.put(position, ticket.ref());
             var terms = new Offers.Terms(ticket.ref(), pay.id(), requireNonNull(sent.from()), payee, sent.amount());
-            byte[] offer = Note.encode(new Note.Offer(
-                    pay.id(),
-                    Seal.keyIdOf(seal.reference()).orElseThrow(),
-                    Bytes.fromHex(seal.salt(), Seal.SALT_BYTES),
+            LongFunction<Ticket> again = deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, deadlineMs);
+            var draft = new Offers.Draft(
                     sent.deadlineMs(),
-                    ticket.voucher(),
-                    new Bytes(cuttings.get(position))));
+                    latestMs(position),
+                    deadlineMs -> letterOf(position, again.apply(deadlineMs), seal));
+            byte[] offer = letterOf(position, ticket, seal);
             return isUpToDateOn(payee)
                     .thenComposeAsync(
-                            isKnown -> isKnown
-                                    ? hear(terms, sent.deadlineMs(), offer)
-                                    : Offers.nothing(Obstacle.UNDER_WAY),
+                            isKnown -> isKnown ? hear(terms, draft, offer) : Offers.nothing(Obstacle.UNDER_WAY),
                             loop::post)
                     .thenApply(heard -> decide(position, pay, heard));
+        }
+
+        long latestMs(int position) {
+            Payment payment = payments.get(position);
+            long deadlineMs = payment.instruction().deadlineMs();
+            return isShownFirst ? deadlineMs : Math.min(payment.ownDeadlineMs(), deadlineMs + READING.toMillis());
+        }
+
+        private byte[] letterOf(int position, Ticket ticket, Seal seal) {
+            return Note.encode(new Note.Offer(
+                    ticket.id(),
+                    Seal.keyIdOf(seal.reference()).orElseThrow(),
+                    Bytes.fromHex(seal.salt(), Seal.SALT_BYTES),
+                    ticket.deadlineMs(),
+                    ticket.voucher(),
+                    new Bytes(cuttings.get(position))));
         }
 
         /// A suspension rejects an offer for good, so it counts only by a roster that is no older than the
@@ -124,17 +143,19 @@ record Offering(
             return confirmed;
         }
 
-        private CompletableFuture<Offers.Heard> hear(Offers.Terms terms, long deadlineMs, byte[] offer) {
+        private CompletableFuture<Offers.Heard> hear(Offers.Terms terms, Offers.Draft draft, byte[] offer) {
             CompletableFuture<Offers.Heard> joined = offers.join(terms, callEnded);
             if (joined != null) return joined;
             if (release == null) return Offers.nothing(Obstacle.TOO_MANY_OFFERS);
             if (!isShownFirst) {
                 post.wake(
                         terms.payee(),
-                        loop.wallMillis() + deadlineMs - gateway.agents().timeMillis());
+                        loop.wallMillis()
+                                + draft.deadlineMs()
+                                - gateway.agents().timeMillis());
                 if (!courier.hasRoomForPaid(terms.payee())) return Offers.nothing(Obstacle.TOO_MANY_MESSAGES);
             }
-            return offers.make(terms, deadlineMs, offer);
+            return offers.make(terms, draft, offer);
         }
 
         private Decision decide(int position, Decision.Pay pay, Offers.Heard heard) {
@@ -143,11 +164,11 @@ record Offering(
                     why.canReject()
                             ? new Decision.Reject(pay.id(), pay.content(), why)
                             : new Decision.Wait(pay.id(), why);
-                case Offers.Heard.Said(SignedVerdict verdict) -> {
+                case Offers.Heard.Said(SignedVerdict verdict, long deadlineMs) -> {
                     said.put(position, verdict);
                     SignedVerdict.Word word = verdict.word();
                     yield word.accepts()
-                            ? new Decision.Accepted(pay, verdict.account(), word.payByMs())
+                            ? new Decision.Accepted(pay, verdict.account(), Math.min(deadlineMs, word.payByMs()))
                             : new Decision.Refused(pay.id(), pay.content(), word.code());
                 }
             };

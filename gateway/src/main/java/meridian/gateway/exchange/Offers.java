@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
@@ -39,9 +40,12 @@ final class Offers {
     /// A verdict can be lost with its line, and a payee drops what it has no room for. It answers each copy anew.
     private static final long REPEAT_NANOS = 1_500_000_000;
 
+    /// It outlasts a few repeats and a new writer's wait.
+    private static final long PROLONGED_MS = 10_000;
+
     /// A verdict, or why there is none.
     sealed interface Heard {
-        record Said(SignedVerdict verdict) implements Heard {}
+        record Said(SignedVerdict verdict, long deadlineMs) implements Heard {}
 
         record Nothing(Obstacle why) implements Heard {}
     }
@@ -49,9 +53,14 @@ final class Offers {
     /// What an offer asks for. The directory gives the payee and the account, so a resend may have others.
     record Terms(Ticket.Ref ref, UUID id, AccountId from, int payee, long amount) {}
 
+    /// @param latestMs the deadline to which it may be [prolonged][#prolong]
+    /// @param letterFor writes it with a deadline
+    record Draft(long deadlineMs, long latestMs, LongFunction<byte[]> letterFor) {}
+
     /// @param waiting the request that made it, and the resends whose calls are open
     private record Open(
             Terms terms,
+            Draft draft,
             Letter letter,
             long deadlineMs,
             long endNanos,
@@ -95,24 +104,41 @@ final class Offers {
     }
 
     /// For one that cannot [#join].
-    CompletableFuture<Heard> make(Terms terms, long deadlineMs, byte[] offer) {
+    CompletableFuture<Heard> make(Terms terms, Draft draft, byte[] offer) {
+        long deadlineMs = draft.deadlineMs;
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(terms.payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
         Letter letter = post.isBehind(terms.payee) ? null : post.ask(terms.payee, offer);
         if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
         var heard = new CompletableFuture<Heard>();
+        add(terms, draft, letter, deadlineMs, new ArrayList<>(List.of(heard)));
+        return heard;
+    }
+
+    /// Its payee is not silent, but not ready either. So it is made again with a later deadline, if it may have one.
+    void prolong(int from, Ticket.Ref ref) {
+        Open offer = open.get(ref);
+        if (offer == null || offer.terms.payee != from || offer.deadlineMs - nowMs() > PROLONGED_MS * 3 / 4) return;
+        long deadlineMs = Math.min(offer.draft.latestMs, nowMs() + PROLONGED_MS);
+        Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.draft.letterFor.apply(deadlineMs)) : null;
+        if (letter == null) return;
+        remove(offer);
+        add(offer.terms, offer.draft, letter, deadlineMs, offer.waiting);
+    }
+
+    private void add(Terms terms, Draft draft, Letter letter, long deadlineMs, List<CompletableFuture<Heard>> waiting) {
         var made = new Open(
                 terms,
+                draft,
                 letter,
                 deadlineMs,
                 loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(deadlineMs - nowMs()),
                 opened++,
-                new ArrayList<>(List.of(heard)));
+                waiting);
         open.put(terms.ref, made);
         byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
         byEnd.add(made);
         sentNanos.put(terms.ref, loop.nanoTime());
-        return heard;
     }
 
     List<Terms> openUnder(UUID id) {
@@ -125,7 +151,7 @@ final class Offers {
         // An acceptance that has lapsed on its way would only use up the id.
         if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
         post.answered(offer.letter, from);
-        close(offer, new Heard.Said(verdict));
+        close(offer, new Heard.Said(verdict, offer.deadlineMs));
     }
 
     /// Whether no gateway can be taken to look after it any more.
@@ -169,12 +195,16 @@ final class Offers {
     }
 
     private void close(Open offer, Heard heard) {
+        remove(offer);
+        List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
+    }
+
+    private void remove(Open offer) {
         open.remove(offer.terms.ref);
         byId.computeIfPresent(offer.terms.id, (_, all) -> all.remove(offer.terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
         sentNanos.remove(offer.terms.ref);
         post.withdraw(offer.terms.payee, offer.letter);
-        List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
     }
 
     static CompletableFuture<Heard> nothing(Obstacle why) {

@@ -62,7 +62,7 @@ public sealed interface Decision {
                     requireNonNull(sent.from()),
                     to,
                     sent.amount(),
-                    Math.min(sent.deadlineMs(), payByMs),
+                    payByMs,
                     pay.reference(seal, payers, true),
                     false);
         }

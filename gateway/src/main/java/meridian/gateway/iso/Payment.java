@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.time.Duration;
 import meridian.gateway.iso.Message.Transaction;
 
 /// A transaction as it was written, and in this ledger's terms as far as it has any.
@@ -27,6 +28,12 @@ public record Payment(
         if (formerBank < 0) return instruction;
         Obstacle why = payerBank < 0 ? Obstacle.UNKNOWN_PAYER_BANK : Obstacle.BEFORE_CUT_OVER;
         return instruction.with(null, instruction.to(), why);
+    }
+
+    /// The deadline that it would have without the gateway's own limit for messages.
+    public long ownDeadlineMs() {
+        Period own = transaction.route().limit(transaction.period(), Duration.ZERO);
+        return Math.max(instruction.deadlineMs(), own.untilMs());
     }
 
     private int bankOfAccounts() {

@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -22,8 +23,6 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.message.Question;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.BankSystems;
@@ -260,20 +259,28 @@ class ReturnsTest {
         assertEquals(List.of(Kind.RETURN), toldAt(payer));
     }
 
-    @Test
-    @KnownBug("payee_silent")
-    void aBankWhoseFeedTakesLongToReadIsPaidItsFirstTransfer() {
+    @ParameterizedTest
+    @CsvSource({"10, 0, ''", "20, 0, ''", "20, 12, AB05"})
+    void aBankWhoseFeedTakesLongToReadIsPaidItsFirstTransfer(int seconds, int ownLimit, String code) {
         var reading = consortium
                 .network()
                 .drop(envelope -> envelope.isFrom(payee)
                         && envelope.message() instanceof ClientMessage.Query query
                         && query.question() instanceof Question.Feed);
-        consortium.after(Duration.ofSeconds(10), reading::end);
+        consortium.after(Duration.ofSeconds(seconds), reading::end);
         systems.poll(payee, 0, Duration.ZERO, _ -> {});
         var offer = new Offer(0, consortium.bank(0).newId());
-        Pacs002.Entry first = await(then -> systems.send(payer, offer, systems.pacs009(offer, PAYEE, 1), LONG, then));
+        var limit = Instant.ofEpochMilli(
+                        consortium.chain().commitAt(consortium.height()).timeMillis())
+                .plusSeconds(ownLimit);
+        String times = ownLimit == 0
+                ? ""
+                : "<IntrBkSttlmDt>" + limit.toString().replace("T", "</IntrBkSttlmDt><SttlmTmReq><RjctTm>")
+                        + "</RjctTm></SttlmTmReq>";
+        String sent = systems.pacs009(offer, PAYEE, 1).replace("<DbtrAcct>", times + "<DbtrAcct>");
+        Pacs002.Entry first = await(then -> systems.send(payer, offer, sent, LONG, then));
 
-        ExpectedFailure.promise(() -> assertEquals(Verdict.PAID, first.verdict()));
+        assertEquals(code.isEmpty() ? Verdict.PAID : Verdict.rejected(code, "payee_silent"), first.verdict());
     }
 
     @Test
