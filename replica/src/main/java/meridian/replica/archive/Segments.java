@@ -16,6 +16,7 @@ import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.HeightRange;
+import meridian.replica.storage.RepairableFolder;
 import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,8 @@ final class Segments {
     private final String ledgerFolder;
 
     Segments(Disk data, @Nullable ObjectStore store, Hash ledger) {
-        this.folder = data.folder("sealed");
-        this.catalogue = new Catalogue(data.folder("sealed-index"));
+        this.folder = new RepairableFolder(data, "sealed");
+        this.catalogue = new Catalogue(new RepairableFolder(data, "sealed-index"));
         this.store = store;
         this.ledgerFolder = shortened(ledger);
     }

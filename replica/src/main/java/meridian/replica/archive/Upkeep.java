@@ -12,6 +12,7 @@ import meridian.replica.port.Platform;
 import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.BlockStore;
 import meridian.replica.storage.DiskLoop;
+import meridian.replica.storage.RepairableFolder;
 import meridian.replica.storage.StorageSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,7 @@ public final class Upkeep {
         this.keeping = new Chore(() -> new DiskLoop(platform, "custody"), this::keep, () -> 0);
         this.writes = new StoreHealth(clock::nanoTime);
         this.scans = new StoreHealth(clock::nanoTime);
-        Disk index = platform.disk().folder("sealed-index");
+        Disk index = new RepairableFolder(platform.disk(), "sealed-index");
         this.inventory = new Inventory(segments, index);
         ObjectStore objects = segments.store();
         this.list = objects == null ? null : new StoredCatalogue(segments, objects, owner);
@@ -167,7 +168,10 @@ public final class Upkeep {
                     reclaimer,
                     settings.retention() == StorageSettings.Retention.ARCHIVE ? inventory : null,
                     new DamageScan(
-                            segments, platform.disk().folder("sealed-index"), scanBytesPerSecond, clock.nanoTime()),
+                            segments,
+                            new RepairableFolder(platform.disk(), "sealed-index"),
+                            scanBytesPerSecond,
+                            clock.nanoTime()),
                     writes,
                     scans);
         }

@@ -40,9 +40,9 @@ public final class BlockLog implements BlockReader {
     private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
-        shelves.put(Shelf.LIVE, RecordLog.open(disk.folder(FOLDER), segmentBytes, random));
-        shelves.put(Shelf.BACKFILL, RecordLog.open(disk.folder("backfill"), segmentBytes, random));
-        index = new BlockIndex(RecordLog.open(disk.folder("block-index"), INDEX_SEGMENT_BYTES, random));
+        shelves.put(Shelf.LIVE, RecordLog.open(new RepairableFolder(disk, FOLDER), segmentBytes, random));
+        shelves.put(Shelf.BACKFILL, RecordLog.open(new RepairableFolder(disk, "backfill"), segmentBytes, random));
+        index = new BlockIndex(RecordLog.open(new RepairableFolder(disk, "block-index"), INDEX_SEGMENT_BYTES, random));
         loadIndex();
         endAtOpening = logOf(Shelf.LIVE).end();
     }

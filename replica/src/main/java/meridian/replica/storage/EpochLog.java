@@ -18,7 +18,7 @@ public final class EpochLog {
 
     /// Follows the stored handovers from `founding` for as long as none is missing.
     public EpochLog(Disk disk, EpochChain founding, RandomGenerator random) {
-        log = RecordLog.open(disk.folder("epochs"), SEGMENT_BYTES, random);
+        log = RecordLog.open(new RepairableFolder(disk, "epochs"), SEGMENT_BYTES, random);
         var byEpoch = new TreeMap<Long, Handover>();
         log.replayIntact(log.start(), log.end(), (_, record) -> {
             Handover handover = Reader.decode(record, Handover::read);

@@ -408,7 +408,7 @@ public final class SnapshotStore {
     }
 
     private Disk folder() {
-        if (folder == null) folder = platform.disk().folder(FOLDER);
+        if (folder == null) folder = new RepairableFolder(platform.disk(), FOLDER);
         return folder;
     }
 

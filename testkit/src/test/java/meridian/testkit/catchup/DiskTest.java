@@ -12,8 +12,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import meridian.replica.storage.StorageSettings;
 import meridian.replica.storage.StorageSettings.Retention;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
@@ -71,7 +69,22 @@ class DiskTest {
     }
 
     @Test
-    @KnownBug("the data disk failed: Input/output error")
+    void anUnreadableSectorInEveryFileThatPeersHaveIsRepaired() {
+        Consortium consortium = busy(plan(22).standbys(2));
+        SimNode standby = consortium.node("standby-2");
+        advance(consortium, 200);
+        standby.kill();
+        standby.disk().paths().stream()
+                .filter(path -> path.matches("(block|backfill|sealed|snapshots/(state|changes)|epochs).*"))
+                .forEach(standby.disk()::spoilSector);
+
+        standby.start();
+
+        consortium.awaitCaughtUp(standby);
+        awaitWholeChain(consortium, standby);
+    }
+
+    @Test
     void anUnreadableSectorAmongOldBlocksStopsNoNode() {
         Consortium consortium = plan(23).standbys(1).start();
         SimNode standby = consortium.node("standby-1");
@@ -79,11 +92,11 @@ class DiskTest {
         standby.disk()
                 .spoilSector("blocks/"
                         + standby.disk().disk().folder("blocks").list().getFirst());
-        standby.expectToStop();
 
-        var _ = consortium.runUntil(ofSeconds(60), () -> !standby.isUp());
+        consortium.runFor(ofSeconds(60));
 
-        ExpectedFailure.promise(() -> assertTrue(standby.isUp(), standby.stopCause()));
+        assertTrue(standby.replica().follower().blocks().holdings().damageCount() > 0);
+        awaitWholeChain(consortium, standby);
     }
 
     @Test
