@@ -183,7 +183,11 @@ public final class SimNode extends Host {
 
     /// Whether its folder keeps the earlier release out.
     public boolean hasMarkedFolder() {
-        return Release.isMarked(volume.disk(), nextSwitch);
+        return hasMarkOf(nextSwitch);
+    }
+
+    public boolean hasMarkOf(Switch passed) {
+        return Release.isMarked(volume.disk(), passed);
     }
 
     /// Kills it and leaves it an empty disk.

@@ -21,7 +21,7 @@ import meridian.protocol.crypto.Merkle;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.MisbehaviourFile;
-import meridian.protocol.genesis.NewForms;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -66,7 +66,7 @@ final class Vectors {
 
     private Vectors(List<Charter> charters) {
         var balances = OpeningBalances.generated(charters.size(), 100L * charters.size(), 10_000);
-        bench = new Workbench(NewForms.RULES, 1, charters, balances, Parameters.defaults(), Parallel.ONE_THREAD);
+        bench = new Workbench(Genesis.LATEST_RULES, 1, charters, balances, Parameters.defaults(), Parallel.ONE_THREAD);
     }
 
     /// Those of a ledger with seven governors and five participants, by path.

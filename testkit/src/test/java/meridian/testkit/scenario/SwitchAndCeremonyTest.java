@@ -16,8 +16,8 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.vote.Commit;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
-import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Switch;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +58,7 @@ class SwitchAndCeremonyTest {
         consortium.await("the cut-over", () -> gateway.agents().cutOver() != null);
         assertEquals(SWITCH, requireNonNull(gateway.agents().cutOver()).height());
         Plots.assertServes(consortium);
-        assertTrue(consortium.members().stream().allMatch(SimNode::hasMarkedFolder));
+        assertTrue(consortium.members().stream().allMatch(node -> node.hasMarkOf(Switch.THIRD)));
     }
 
     /// The checker cannot take a block back, so the restart is that of a second run from the same genesis.

@@ -219,9 +219,11 @@ final class UpgradeRun {
 
     private static boolean isOfFourthRules(Message message) {
         return switch (message) {
-            case ClientMessage.Query query -> query.question() instanceof Question.OperationAt;
+            case ClientMessage.Query query ->
+                query.question() instanceof Question.OperationAt || query.question() instanceof Question.OpenHold;
             case ClientMessage.Reply reply ->
                 reply.finding() instanceof Finding.OperationAt
+                        || reply.finding() instanceof Finding.OpenHold
                         || (reply.finding() instanceof Finding.Agents agents
                                 && agents.cutOver().fourth() != null);
             default -> false;
