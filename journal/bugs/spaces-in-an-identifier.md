@@ -15,5 +15,4 @@ The ledger gives an id to one operation, so one spacing pays. The others stay `P
 
 **Cost.** A request with surplus spaces waits for one more certificate, and each such transaction adds a cancel. A respaced copy does not get the first status. A new payment is not paid either if its identifiers, `MsgId` included, are another request's but for spaces.
 
-**Open.** An earlier release paid surplus spaces without taking the tidy id. Its id is a hash of a spacing that a tidied copy no longer shows, so that copy pays. This could be cured in part. Looking up the id of each spacing would find it: 30 for `INV 12`, but too many where there are several gaps, and for every new transaction with a gap. So would an index of the seals in the bank's feed, for what 2.0.0 paid. Neither was built, for lack of time to measure the cost.
-`norIsWhatAnEarlierReleasePaidWithSurplusSpacesPaidWithoutThem` is expected to fail.
+What an earlier release paid with surplus spaces is [found in the feed](respaced-copy-of-an-old-payment.md) from 5.0.0 on.

@@ -216,7 +216,7 @@ final class TransferXml implements PaymentFile {
                         + " send it with a new CreDtTm and a present settlement date";
             case POSSIBLE_DUPLICATE ->
                 "it may be a copy of an earlier transaction, so send it as it was first sent, under its first MsgId."
-                        + " If it is another payment, give it a TxId of its own";
+                        + " If it is another payment, give it a TxId and a MsgId of its own, or a later date";
             case AMBIGUOUS_PAYER, AMBIGUOUS_PAYEE ->
                 "the message gives a clearing system, agent, branch, issuer, scheme or account type that the"
                         + " directory's row lacks. Add it in that column, or * in an account's row if it does not matter";
