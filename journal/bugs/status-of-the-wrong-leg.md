@@ -13,3 +13,5 @@
 **Cost.** A request that gives no direction and finds only the bank's own cancel waits 0.5 s, or 2 s at a gateway that has just begun to listen, for an offer that may still arrive.
 
 **Test.** `StatusRequestsApiTest.theLegOnwardNeverAnswersForALegThatIsStillOnOffer` and `thePayeesCentUnderItsUetrNeverSettlesAPayment`.
+
+**Checked** by a model that did not write the fix, by reading. The two changed expectations of `StatusRequestsApiTest` are as strict as before, and the meddling seeds only add work and a check. The doubt that is left is real, since both meanings are the same bytes. But it has a cure: `PDNG` for every request with no direction. It is kept for the sake of existing callers, and is no true limit.

@@ -13,3 +13,5 @@
 **Cost.** A verdict by a reused `TxId` or UETR alone is refused while the gateway remembers the earlier offer. `AskThenPayTest` used to demand that such a verdict accept the later offer, which was this bug. It now demands the refusal, and then the same payment by `ref`.
 
 **Test.** `ConsentApiTest.aLateVerdictAcceptsNoOtherOfferUnderItsUetr`, and the same after a restart.
+
+**Checked** by a model that did not write the fix, by reading. The changed test keeps its assertions and adds one. It no longer sends a bank's own `AcctSvcrRef` beside a UETR. No cure was found for the doubt that is left which still takes every verdict without a `ref`. But requiring it is one, so this is a choice, and no true limit.
