@@ -6,7 +6,7 @@
 
 **Cause.** An offer ends on any use of its id, but `verify` took only its own seal or a bare cancel. It also compared more of the seal than the payee does.
 
-**Fix.** The payee's file has no salt if the id went to something else, and then claims only that. With a salt, `verify` compares what the payee does, and says so if that is all that agrees.
+**Fix.** The payee's file has no salt if the id went to something else, and then claims only that. The payer gets such a file for its `AM05` too, by the receipt of the id. With a salt, `verify` compares what the payee does, and says so if that is all that agrees.
 
 **Not chosen.** `RJCT` for every seal that does not match. Anyone could then prove a paid message rejected, with a wrong salt. So if the id has paid the message's amount, a file with no salt gives no status.
 

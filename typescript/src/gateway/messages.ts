@@ -180,8 +180,8 @@ export class Messages {
   }
 
   /** The payer's, for a final status of a message with one transaction. `meridian message prove` takes a bulk. */
-  async proofOfSent(xml: string, { id, servicerRef, verdict, pointer }: PaymentStatus): Promise<string> {
-    check(id !== undefined && servicerRef !== undefined, "nothing on the ledger is sealed with this transaction");
+  async proofOfSent(xml: string, { id, status, servicerRef = "", verdict, pointer }: PaymentStatus): Promise<string> {
+    check(id !== undefined && status !== "PDNG", "this transaction has no final status");
     const receipt = parseJson((await this.#link.receipt(id)).file);
     const signed = verdict === undefined ? {} : { verdict, roster: await this.#link.read("roster/proof") };
     const pointed = pointer === undefined ? {} : { pointer: parseJson((await this.#link.receipt(pointer)).file) };

@@ -92,6 +92,9 @@ export async function payByMessage(payer: Gateway, payee: Gateway, verify: (proo
   assert.doesNotMatch(returnOf(terms, "EUR"), /UETR/);
   assert.equal((await payee.messages.giveBack(terms)).statuses[0]?.status, "ACSC");
   assert.notEqual((await pending).statuses[0]?.status, "ACSC");
+  const [reused] = (await payer.messages.send(offered.xml)).statuses;
+  assert.ok(reused);
+  assert.match(verify(await payer.messages.proofOfSent(offered.xml, reused)), /^RJCT AM05/);
 
   await assert.rejects(payee.statement(1n), { code: "day_not_closed" });
 }

@@ -158,7 +158,7 @@ public final class MessageCommand extends CommandGroup {
                     && Files.readString(file).contains("\"verdict\"");
             if (!isLess) OutputFiles.write(file, Json.toBytes(proof.getValue()));
         }
-        if (proofs.size() < sent.statuses().size()) Terminal.note("Only a transaction with a height has a proof");
+        if (proofs.size() < sent.statuses().size()) Terminal.note("Only a transaction whose id is used up has a proof");
     }
 
     @Command(

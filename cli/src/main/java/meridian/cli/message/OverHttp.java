@@ -8,6 +8,7 @@ import java.util.List;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Vigil;
+import meridian.gateway.json.Invalid;
 import meridian.gateway.sdk.Messages;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,8 @@ public record OverHttp(ClusterHttp http, List<Entry> gateways) implements Messag
                     | ClusterHttp.Denied
                     | ClusterHttp.Absent
                     | Vigil.Silent e) {
+                if (e instanceof ClusterHttp.Absent absent && absent.error().equals("unknown_id") && !absent.isStale())
+                    throw new Invalid(404, absent.error(), String.valueOf(e.getMessage()));
                 if (others.isEmpty()) throw e;
                 // Only a gateway that listens knows an offer. The other one's trouble must not hide this one's cause.
                 if (e instanceof ClusterHttp.Denied || e instanceof ClusterHttp.Absent)

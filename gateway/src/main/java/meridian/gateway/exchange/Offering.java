@@ -168,7 +168,8 @@ record Offering(
                     said.put(position, verdict);
                     SignedVerdict.Word word = verdict.word();
                     yield word.accepts()
-                            ? new Decision.Accepted(pay, verdict.account(), Math.min(deadlineMs, word.payByMs()))
+                            ? new Decision.Accepted(
+                                    pay, verdict.account(), Math.min(deadlineMs, word.payByMs()), !isShownFirst)
                             : new Decision.Refused(pay.id(), pay.content(), word.code());
                 }
             };

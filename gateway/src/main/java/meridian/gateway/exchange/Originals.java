@@ -93,7 +93,7 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
     /// By each payment's [IdentifierCheck]. Several of one payer stay as they are, so that no bank can make this
     /// costly.
     private CompletableFuture<List<Leg>> checked(List<Leg> legs, Original quoted, Duration timeout) {
-        if (!IdentifierCheck.appliesTo(quoted.references())) return completedFuture(legs);
+        if (!IdentifierCheck.appliesTo(quoted)) return completedFuture(legs);
         Map<Integer, List<Leg>> byPayer = legs.stream()
                 .filter(leg -> leg.isPaid() && leg.isSealed() && leg.doubt() == null)
                 .collect(Collectors.groupingBy(Leg::payer));
@@ -109,7 +109,7 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
     private CompletableFuture<Leg> checked(Leg paid, Original quoted, Duration timeout) {
         return gateway.receiptAt(paid.place().height(), paid.place().index(), timeout)
                 .thenApply(receipt -> receipt.operation() instanceof Operation.Transfer transfer
-                                && !IdentifierCheck.allows(quoted.references(), transfer.id(), transfer.reference())
+                                && !IdentifierCheck.allows(quoted, transfer.id(), transfer.reference())
                         ? paid.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS)
                         : paid);
     }

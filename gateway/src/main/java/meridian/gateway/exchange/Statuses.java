@@ -161,12 +161,22 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
                 return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
             Verdict verdict = leg.verdict();
             if (!verdict.isRejection() || !request.mayLackUetr())
-                return request.answer(leg.id(), verdict, leg.place(), "");
+                return request.answer(
+                        leg.id(), verdict, leg.place(), announcement.contains(leg) ? warningOfCover(found) : "");
             return request.answer(
                     leg.id(),
                     Verdict.pending(REJECTED_WITHOUT_UETR),
                     leg.place(),
                     "with no UETR it was rejected with " + verdict.code() + ", but a copy with a UETR can be paid");
+        }
+
+        private String warningOfCover(List<Leg> found) {
+            return found.stream()
+                    .filter(leg -> leg.payer() == bank && leg.isPaid())
+                    .map(cover -> "its UETR has paid at %d/%d; do not pay it again"
+                            .formatted(cover.place().height(), cover.place().index()))
+                    .findFirst()
+                    .orElse("");
         }
 
         /// Null if the request may mean it. Any bank can send a plain transfer under the id of this bank's

@@ -22,11 +22,12 @@ public sealed interface Decision {
 
     /// A transfer for which the payee's bank is not asked.
     record Pay(UUID id, Hash content, Instruction instruction) implements Write {
-        private Reference reference(Seal seal, Payers payers, boolean isAccepted) {
+        private Reference reference(Seal seal, Payers payers, boolean isAccepted, boolean isBankTransfer) {
             return IdentifierCheck.addedTo(
                     seal.paying(instruction.variants().version(), isAccepted, new Kinship(instruction, payers).names()),
                     id,
-                    instruction.identity());
+                    instruction.identity(),
+                    isBankTransfer);
         }
 
         @Override
@@ -37,13 +38,18 @@ public sealed interface Decision {
                     requireNonNull(instruction.to()),
                     instruction.amount(),
                     instruction.deadlineMs(),
-                    reference(seal, payers, false),
+                    reference(seal, payers, false, false),
                     false);
         }
     }
 
     /// The payee's bank has named the account, and the ledger time by which it is to be paid.
-    record Accepted(Pay pay, AccountId to, long payByMs) implements Write {
+    record Accepted(Pay pay, AccountId to, long payByMs, boolean isBankTransfer) implements Write {
+        /// Of any but a pacs.009.
+        public Accepted(Pay pay, AccountId to, long payByMs) {
+            this(pay, to, payByMs, false);
+        }
+
         @Override
         public UUID id() {
             return pay.id;
@@ -63,7 +69,7 @@ public sealed interface Decision {
                     to,
                     sent.amount(),
                     payByMs,
-                    pay.reference(seal, payers, true),
+                    pay.reference(seal, payers, true, isBankTransfer),
                     false);
         }
     }

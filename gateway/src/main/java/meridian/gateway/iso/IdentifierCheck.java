@@ -12,35 +12,42 @@ import meridian.protocol.operation.SealNames;
 
 /// Two bytes of a long seal for each of a transaction's `InstrId`, `EndToEndId` and `TxId`. By them any gateway of
 /// either bank can tell whether a message quotes that payment's, with no copy of the payment. The `MsgId` has none,
-/// since a resend may change it.
+/// since a resend may change it. The first bit of all says whether it is a pacs.009.
 public final class IdentifierCheck {
     private static final int AT = SealNames.NAMES_AT - SealNames.CHECK_BYTES;
 
     private IdentifierCheck() {}
 
     /// A short seal has no room for it.
-    static Reference addedTo(Reference seal, UUID id, Identity identity) {
+    static Reference addedTo(Reference seal, UUID id, Identity identity, boolean isBankTransfer) {
         if (!seal.isLongSeal() || identity.identifiers().isEmpty()) return seal;
         var bytes = ByteBuffer.wrap(seal.bytes()).position(AT);
         for (String name : List.of(identity.instructionId(), identity.endToEndId(), identity.transactionId()))
             bytes.putShort(checkOf(id, name));
+        if (isBankTransfer) bytes.put(AT, (byte) (bytes.get(AT) | Byte.MIN_VALUE));
         return Reference.of(bytes.array());
     }
 
-    /// Whether any of the three is given.
-    public static boolean appliesTo(References quoted) {
-        return namesIn(quoted).stream().anyMatch(name -> !name.isEmpty());
+    /// Whether it gives anything that can be checked.
+    public static boolean appliesTo(Original quoted) {
+        return givesAType(quoted) || namesIn(quoted.references()).stream().anyMatch(name -> !name.isEmpty());
     }
 
-    /// Unless the transfer with this id and reference shows that it has another than one that is given.
-    public static boolean allows(References quoted, UUID id, Reference stored) {
-        if (!stored.isLongSeal()) return true;
-        var bytes = ByteBuffer.wrap(stored.bytes()).position(AT);
-        for (String name : namesIn(quoted)) {
-            short check = bytes.getShort();
-            if (check != 0 && !name.isEmpty() && check != checkOf(id, name)) return false;
+    /// Unless the transfer with this id and reference shows that it has another identifier or type.
+    public static boolean allows(Original quoted, UUID id, Reference stored) {
+        var bytes = ByteBuffer.wrap(stored.bytes());
+        if (!stored.isLongSeal() || bytes.getShort(AT) == 0) return true;
+        if (givesAType(quoted) && Kind.BANK_TRANSFER.mayBe(quoted.type()) != (bytes.get(AT) < 0)) return false;
+        bytes.position(AT);
+        for (String name : namesIn(quoted.references())) {
+            int check = bytes.getShort() & Short.MAX_VALUE;
+            if (!name.isEmpty() && check != checkOf(id, name)) return false;
         }
         return true;
+    }
+
+    private static boolean givesAType(Original quoted) {
+        return Kind.PAYMENT.mayBe(quoted.type()) != Kind.BANK_TRANSFER.mayBe(quoted.type());
     }
 
     private static List<String> namesIn(References quoted) {

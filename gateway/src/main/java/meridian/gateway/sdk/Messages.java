@@ -152,12 +152,11 @@ public final class Messages {
         JsonNode roster = null;
         for (int i = 0; i < transactions.size(); i++) {
             Sent.Status status = sent.statuses().get(i);
-            if (status.id() == null || !status.position().matches("[0-9]+/[0-9]+")) continue;
-            JsonNode receipt = Json.parse(routes.call("/v1/feed/" + status.position() + "/receipt" + READ, null));
+            JsonNode receipt = receiptOf(status);
+            if (status.id() == null || receipt == null) continue;
             var file = PaymentProof.file(new String(transactions.get(i), UTF_8), status.servicerRef(), receipt);
             UUID pointer = pointers.get(i).orElse(null);
-            if (pointer != null)
-                file.set("pointer", Json.parse(routes.call("/v1/transfers/" + pointer + "/receipt" + READ, null)));
+            if (pointer != null) file.set("pointer", receiptOf(pointer));
             if (!status.verdict().isEmpty() && !status.servicerRef().isEmpty()) {
                 long height = Json.integer(receipt, "height");
                 if (roster == null || Json.integer(roster, "height") < height)
@@ -167,6 +166,22 @@ public final class Messages {
             proofs.putIfAbsent(status.id(), file);
         }
         return proofs;
+    }
+
+    /// Null if it is not final, or its id is unused. A rejection for a reused id has no place of its own.
+    private @Nullable JsonNode receiptOf(Sent.Status status) throws InterruptedException {
+        if (status.position().matches("[0-9]+/[0-9]+"))
+            return Json.parse(routes.call("/v1/feed/" + status.position() + "/receipt" + READ, null));
+        try {
+            return status.id() != null && status.isRejected() ? receiptOf(status.id()) : null;
+        } catch (Invalid refusal) {
+            if (refusal.reason().equals("unknown_id")) return null;
+            throw refusal;
+        }
+    }
+
+    private JsonNode receiptOf(UUID id) throws InterruptedException {
+        return Json.parse(routes.call("/v1/transfers/" + id + "/receipt" + READ, null));
     }
 
     private Optional<JsonNode> unlessPending(String path) throws InterruptedException {

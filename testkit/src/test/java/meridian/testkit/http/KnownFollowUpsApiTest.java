@@ -12,7 +12,7 @@ import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
-/// Returns, status requests and offers that still get another answer than they should.
+/// Returns that still get another answer than they should.
 class KnownFollowUpsApiTest extends FollowUpsOverHttp {
     @Test
     @KnownBug("but was: <ACSC>")
@@ -27,21 +27,5 @@ class KnownFollowUpsApiTest extends FollowUpsOverHttp {
         String status = send("B02", pacs004("M", part("R", id, "1", stranger)));
 
         ExpectedFailure.promise(() -> assertEquals("PDNG unknown_account", status));
-    }
-
-    @Test
-    @KnownBug("but was: <PDNG ambiguous_original>")
-    void anAnnouncementStaysRejectedOnceItsCoverIsPaid() throws Exception {
-        UUID id = randomUUID();
-        assertEquals(
-                "RJCT AG03", sendUnasked("B03", withBothNames(id, "C", 3, "8").replace("CLRG", "COVE")));
-        assertEquals("ACSC", send("B03", pacs009(id, "B03-3")));
-
-        String status = send(
-                "B03",
-                pacs028(tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlMsgNmId", "pacs.008.001.08"))
-                        + quote(id)));
-
-        ExpectedFailure.promise(() -> assertEquals("RJCT AG03", status));
     }
 }

@@ -6,6 +6,7 @@ import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
 import java.util.List;
@@ -237,7 +238,8 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
 
         assertEquals("RJCT AG03, PDNG not_settled", send("B03", both));
         assertEquals("ACSC", send("B03", pacs009(id, "B03-25")));
-        assertEquals("PDNG ambiguous_original, ACSC", send("B03", both));
+        assertEquals("RJCT AG03, ACSC", send("B03", both));
+        assertTrue(report("B03", both).contains("its UETR has paid at"));
     }
 
     @Test

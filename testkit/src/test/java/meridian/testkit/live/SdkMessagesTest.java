@@ -200,6 +200,32 @@ class SdkMessagesTest {
     }
 
     @Test
+    void aPayerCanProveThatItsIdWasReusedButNotThatAnUnusedOneWas() throws Exception {
+        UUID id = UUID.randomUUID();
+        Path plain =
+                Files.writeString(dir.resolve("first.csv"), "id,from,to,amount\n%s,B04-1,B05-2,1.00\n".formatted(id));
+        cluster.run("submit", plain).succeeded();
+        Path file = Files.write(
+                dir.resolve("reused.xml"), Drafts.payment(id, "B04-1", "B05-2", BigDecimal.TEN, "EUR", Instant.now()));
+        Path report = dir.resolve("reused.report.xml");
+
+        cluster.run("message send B04", file, "--proofs", dir, "--report", report)
+                .failedWith("AM05");
+        assertEquals(
+                "AM05",
+                verify(Json.parse(Files.readAllBytes(dir.resolve(id + ".json"))))
+                        .value()
+                        .status()
+                        .code());
+
+        // As when a copy is rejected because another id has paid.
+        Files.writeString(report, Files.readString(report).replaceFirst("<StsId>.{8}", "<StsId>12345678"));
+        Path none = dir.resolve("none");
+        cluster.run("message prove B04", file, report, "--proofs", none).succeeded();
+        assertEquals(List.of(), List.of(none.toFile().list()));
+    }
+
+    @Test
     void aPaymentsProofWithoutItsSaltShowsNoRejection() throws Exception {
         var proof = (ObjectNode) settle("2.00", "").ofPayee;
         assertEquals("PDNG", verify(proof.put("salt", "")).value().status().status());
