@@ -10,6 +10,9 @@ final class Way {
     /// Members have better things to do, so after this the standbys get another try.
     private static final long DETOUR_NANOS = 5_000_000_000L;
 
+    /// For so long, frames that the other end still sends through a member do not end that try.
+    private static final long TRY_NANOS = 500_000_000;
+
     private final Loop loop;
     private final Relays relays;
     private Peer.Node relay;
@@ -17,6 +20,7 @@ final class Way {
     private int memberTurn;
     private boolean isMembersTurn;
     private long directNanos;
+    private long triedNanos;
 
     /// @param turn spreads the lines over the relays
     Way(Loop loop, Relays relays, Peer.Node first, int turn) {
@@ -25,6 +29,9 @@ final class Way {
         relay = first;
         standbyTurn = memberTurn = turn;
         directNanos = loop.nanoTime();
+        triedNanos = directNanos - TRY_NANOS;
+        // A member may only have been quicker with the greeting.
+        if (relays.isDetour(first)) review(true);
     }
 
     Peer.Node relay() {
@@ -32,6 +39,7 @@ final class Way {
     }
 
     void heardThrough(Peer.Node carrier) {
+        if (relays.isDetour(carrier) && !relays.isDetour(relay) && loop.nanoTime() - triedNanos < TRY_NANOS) return;
         relay = carrier;
         isMembersTurn = false;
     }
@@ -40,6 +48,7 @@ final class Way {
     void review(boolean hasFailed) {
         if (!relays.isDetour(relay)) directNanos = loop.nanoTime();
         if (!hasFailed && relays.isLive(relay) && loop.nanoTime() - directNanos <= DETOUR_NANOS) return;
+        if (!hasFailed) triedNanos = loop.nanoTime();
         Peer.Node next = next();
         if (relay.equals(next)) next = next();
         if (next != null) relay = next;

@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PostTest {
     private static final String SECRET = "Ada Lovelace pays her rent";
 
+    /// The tag of a parcel with letters. While standbys serve, members only answer and pass greetings on.
+    private static final byte FRAME = 2;
+
     /// Answers each letter that ends with a question mark.
     private static final class Clerk {
         final Set<String> heard = new LinkedHashSet<>();
@@ -64,7 +67,8 @@ class PostTest {
         var consortium = small(2).start();
         var senders = new TreeSet<String>();
         consortium.network().tap((machine, message) -> {
-            if (message instanceof PostMessage && !machine.startsWith("core")) senders.add(machine);
+            boolean isFrame = message instanceof Carry any && any.parcel().array()[0] == FRAME;
+            if (machine.startsWith("core") ? isFrame : message instanceof PostMessage) senders.add(machine);
             if (message instanceof Carry carry)
                 assertFalse(new String(carry.parcel().array(), UTF_8).contains("Lovelace"));
         });
