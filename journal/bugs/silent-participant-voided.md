@@ -7,6 +7,10 @@ a participant's report came late, its payment of 5,000.00 was voided, and its ow
 
 **Fix.** Every bank must give its word, or the plan takes `--void-lost-blocks`. The ceremony still waits for nobody, but the governors decide that.
 
+A model-run test of that fix showed that a report which a participant had cancelled, and left in the shared folder, still vouched for it.
+So the word of a bank with no vote must be no older than the last voter's report, by the banks' clocks.
+`RestartSignaturesTest.aSuspendedGovernorVouchesForItsBooksAndHasNoVote` failed without that.
+
 **Cost.** A ledger with many participants will nearly always need the option.
 
 **Tests.** `VoidsTest.aPlanThatLosesAParticipantsCertificateWithAllItsDisksNamesItWhetherOrNotItReports`, which asserted the opposite

@@ -13,4 +13,7 @@ voided heights and epochs again.
 
 **Cost.** One more change of key for each such node. A node that left a branch under 4.0.0 still has its key, and its operator must replace it.
 
+**Still open.** A model-run test of the fix showed that a node which has lost its blocks and handovers, but not its signing record, leaves no
+branch and so keeps the key. `AbandonedBranchTest.aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem` is expected to fail.
+
 **Tests.** `AbandonedBranchTest.aNodeThatLeavesABranchKeepsItsVotingKeyOnlyIfThatHasNotVoted`, which failed without the fix, and the test after it.

@@ -79,7 +79,8 @@ final class KeyRotation {
         }
     }
 
-    /// Makes the new key, and signs the act that adds it. Run again, it signs for the same key.
+    /// Makes the new key, and signs the act that adds it. Run again, it signs for the same key, unless the bank's nodes
+    /// show that this has been revoked.
     void signInto(Carriage file, Change.KeyKind kind) throws IOException, InterruptedException {
         file.requireNewFile();
         var _ = KeyFile.read(own.governanceKey());
@@ -91,11 +92,21 @@ final class KeyRotation {
             throw new CommandFailure("the key in " + key.nextFile() + " is in force; take it up with --enacted");
         if (inForce.size() == Bank.MAX_KEYS_OF_A_KIND)
             throw new CommandFailure("two keys of that kind are in force; see 'meridian bank revoke-key'");
+        if (key.hasNext() && isRetired(key.next().key())) key.abandon(key.next().key());
         file.carry(own, addition(kind, key.next(place)));
         Carriage.Sequel.announce(
                 own.isOffline() && !isOnlyOne(kind)
                         ? "in the bank's folder, with " + key.nextFile() + " moved beside the key there, and"
                         : "again");
+    }
+
+    private boolean isRetired(PublicKey key) throws IOException, InterruptedException {
+        if (own.isOffline() || cluster.nodes().isEmpty()) return false;
+        try (var nodes = new OwnNodes(cluster)) {
+            return nodes.tryNewest()
+                    .filter(now -> now.state().hasRetired(own.name(), key))
+                    .isPresent();
+        }
     }
 
     /// Takes up the key of [#signInto]. The old one stays in force, since its revocation takes another act.

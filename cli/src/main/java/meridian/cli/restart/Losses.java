@@ -63,7 +63,7 @@ final class Losses {
         }
         if (!accepted) {
             throw new CommandFailure(doubt + ": have each of those banks report with a --highest-seen that the"
-                    + " reports prove, or go on with --void-lost-blocks");
+                    + " reports prove, and one with no vote after the last governor, or go on with --void-lost-blocks");
         }
         Terminal.note("Going on although " + doubt + ". Any above the plan's blocks is void");
     }

@@ -35,12 +35,14 @@ import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.proof.RosterFile;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Ballot;
 import meridian.replica.restart.CallOff;
+import meridian.replica.restart.Doubt;
 import meridian.replica.restart.KnownBanks;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
@@ -94,10 +96,13 @@ public final class RestartCommand extends CommandGroup {
         OptionalLong seen = highestSeen == null ? OptionalLong.empty() : OptionalLong.of(highestSeen);
         new Standstill(cluster).require();
         DurableFiles.createFolder(out);
+        Roster known = OwnNodes.bestKnownRoster(cluster);
         Withdrawal.holdGateways(cluster, party.allBanks());
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);
             Report.Signed report = Withdrawal.report(bank, otherGateways, seen);
+            Bank listed = known.bankNamed(bank.name());
+            if (listed != null && !Doubt.hasVote(listed)) report = Withdrawal.redate(bank);
             var otherKeys = bank.approveWithEveryKey(report.report()).stream()
                     .filter(each -> !each.signature().equals(report.signature()))
                     .toList();

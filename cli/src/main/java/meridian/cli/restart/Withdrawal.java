@@ -111,6 +111,16 @@ final class Withdrawal {
         }
     }
 
+    /// Gives the report the present time. That is for a bank with no vote, whose word must follow that of the
+    /// governors.
+    static Report.Signed redate(OwnBank bank) throws IOException {
+        Report own = reportOf(bank).report();
+        return keep(
+                bank,
+                bank.folder().resolve(REPORT),
+                own.offering(own.offers(), own.highestSeen(), System.currentTimeMillis()));
+    }
+
     /// Destroys any voting key but one that was made for this ceremony.
     private static Act.Restart.Seat offerOf(StoppedNode node, List<Act.Restart.Seat> earlier) throws IOException {
         PublicKey key = node.replica().votingKey();

@@ -14,6 +14,7 @@ import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
@@ -224,6 +225,11 @@ public final class MembershipState implements Writable {
     /// Whether the bank has ended so many epochs that it gets no seat, and no new key for the one that it has.
     public boolean hasUsedUpItsEpochs(Bank bank, Moment now) {
         return epochAllowance(now).isUsedUp(bank);
+    }
+
+    /// Whether the bank once had this key, and may not have it again.
+    public boolean hasRetired(String bank, PublicKey key) {
+        return RetiredKeys.has(records.allowances(), roster.requireBank(bank).index(), key);
     }
 
     /// Whether this proposal has taken effect, as far as that is remembered: until it expires.

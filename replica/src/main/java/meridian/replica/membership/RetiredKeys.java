@@ -11,10 +11,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
@@ -48,21 +51,49 @@ final class RetiredKeys {
         for (Held held : are) {
             require(
                     were.contains(held) || !draft.allowances.has(held.name()),
-                    "the key " + held.key() + " has been revoked or replaced, and cannot come back: make a new one");
+                    "the key " + held.key()
+                            + " has been revoked or replaced, and cannot come back: delete its .next file, if any, and make a new one");
         }
         were.removeAll(are);
         draft.allowances = with(draft.allowances, were, draft.now.height());
     }
 
-    /// At the switch, takes in the revocations that the ledger still lists.
+    /// At the switch, takes in each key that a listed act names and that is no longer in force.
     static Deadlines withListed(Deadlines allowances, List<Enactment> enactments, Roster roster) {
         var revoked = new LinkedHashSet<Held>();
         for (Enactment enactment : enactments) {
-            if (enactment.deed() instanceof Enactment.Governed governed
-                    && governed.proposal().change() instanceof Change.RevokeKey(var bank, var key))
-                revoked.add(new Held(roster.requireBank(bank).index(), key));
+            if (enactment.deed() instanceof Enactment.Governed governed)
+                namedBy(governed.proposal().change(), roster).forEach(revoked::add);
         }
+        Set<PublicKey> inForce = roster.keys().collect(Collectors.toSet());
+        revoked.removeIf(held -> inForce.contains(held.key()));
         return with(allowances, revoked, 0);
+    }
+
+    static boolean has(Deadlines allowances, int bank, PublicKey key) {
+        return allowances.has(new Held(bank, key).name());
+    }
+
+    private static Stream<Held> namedBy(Change change, Roster roster) {
+        return switch (change) {
+            case Change.RevokeKey(var bank, var key) -> held(roster, bank, Stream.of(key));
+            case Change.AddKey added ->
+                held(roster, added.bank(), Stream.of(added.key().key()));
+            case Change.AddNode(var bank, var node) -> held(roster, bank, Stream.of(node.identityKey()));
+            case Change.ReplaceNodeKey(var node, var key) ->
+                Stream.ofNullable(roster.node(node)).map(known -> new Held(known.bank(), key.key()));
+            case Change.ReadmitBank(var bank) ->
+                held(
+                        roster,
+                        bank.name(),
+                        Stream.concat(
+                                bank.toBank(0).keys(), bank.nodes().stream().map(NodeDescription::identityKey)));
+            default -> Stream.empty();
+        };
+    }
+
+    private static Stream<Held> held(Roster roster, String bank, Stream<PublicKey> keys) {
+        return keys.map(key -> new Held(roster.requireBank(bank).index(), key));
     }
 
     /// Leaves out the banks that are the same in the other roster, which are most of them.

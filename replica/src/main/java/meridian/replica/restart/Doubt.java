@@ -17,8 +17,8 @@ import meridian.protocol.roster.Roster;
 /// rests on what a disk holds or lacks, since a disk may be new or an old copy.
 ///
 /// @param unheard the banks, participants too, that have not given their word that the plan covers their books
-/// @param unsigned the banks with a vote that have not accepted the plan. A report may be one that its bank has since
-/// cancelled
+/// @param unsigned the banks with a vote that have not accepted the plan. A report may be one that its bank has
+///     since cancelled
 /// @param atLarge the nodes that may still vote, if they and the liars may be a quorum of any committee. A governor
 ///     with no known node stands for one that it may have gained
 public record Doubt(List<String> unheard, List<String> unsigned, List<String> atLarge) {
@@ -31,17 +31,30 @@ public record Doubt(List<String> unheard, List<String> unsigned, List<String> at
     /// @param admittedSince the banks that are known to have joined in blocks that the plan lacks
     public static Doubt of(Plan plan, Collection<String> signers, Collection<String> admittedSince) {
         List<String> unsigned = plan.banks().roster().governors().stream()
-                .filter(bank -> !bank.suspended())
+                .filter(Doubt::hasVote)
                 .map(Bank::name)
                 .filter(bank -> !signers.contains(bank))
                 .toList();
         return new Doubt(unheard(plan), unsigned, atLarge(plan, signers, admittedSince));
     }
 
+    public static boolean hasVote(Bank bank) {
+        return bank.governs() && !bank.suspended();
+    }
+
     /// Only certified heights count, since the blocks above those may be rivals of a lost one.
     private static List<String> unheard(Plan plan) {
         long proved = plan.banks().certificate().statement().height();
+        // A bank with no vote signs nothing to show that it has not cancelled its report and paid on. So its word must
+        // follow the reports of the voters, after which nothing was certified.
+        Predicate<Report> isOfVoter = report -> hasVote(plan.banks().roster().requireBank(report.bank()));
+        long stoppedMillis = reportsOf(plan)
+                .filter(isOfVoter)
+                .mapToLong(Report::timeMillis)
+                .max()
+                .orElse(0);
         Set<String> covered = reportsOf(plan)
+                .filter(isOfVoter.or(report -> report.timeMillis() >= stoppedMillis))
                 .filter(report -> report.highestSeen().orElse(Long.MAX_VALUE)
                         <= Math.max(proved, report.certifiedSince(plan.order().epoch())))
                 .map(Report::bank)

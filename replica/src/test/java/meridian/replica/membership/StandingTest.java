@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import meridian.protocol.act.Act;
@@ -46,6 +47,25 @@ class StandingTest {
 
         assertEquals(1, ledger.roster().requireBank("B09").paymentKeys().size());
         ledger.assertRefused(RETIRED, late);
+    }
+
+    @Test
+    void keysThatWereReplacedBeforeTheSwitchStayOutAfterIt() {
+        ledger.underVersion(3);
+        var late = new ArrayList<Act>();
+        for (Change change : List.of(addition(TREASURY), nodeKey(), addition(TREASURY), nodeKey())) {
+            late.add(ledger.alone("B09", change));
+            ledger.enact(ledger.alone("B09", change));
+        }
+        Change first = readmission();
+        late.addFirst(ledger.approved(first, 11));
+        ledger.enact(ledger.approved(first, 11));
+        ledger.enact(ledger.approved(readmission(), 11));
+
+        ledger.enact(ledger.approved(new Change.SwitchRules(4, ledger.now.height() + 2), 10));
+        ledger.execute(1);
+
+        late.subList(0, 3).forEach(act -> ledger.assertRefused(RETIRED, act));
     }
 
     @Test

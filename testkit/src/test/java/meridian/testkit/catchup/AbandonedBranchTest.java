@@ -7,6 +7,7 @@ import static meridian.testkit.catchup.Stories.advance;
 import static meridian.testkit.catchup.TwoBranches.epochsOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +15,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.ClientMessage;
@@ -24,9 +26,13 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.ResultCertificate;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.follower.Departure;
+import meridian.replica.port.Disk;
 import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Salvage;
 import meridian.replica.storage.EpochLog;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
@@ -95,6 +101,30 @@ class AbandonedBranchTest {
         branches.assertFollows(absent);
 
         assertEquals(!hasVoted, before.equals(absent.replica().orderingReport().votingKey()));
+    }
+
+    @Test
+    @KnownBug("it keeps the key")
+    void aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem() {
+        swapOnTheOtherBranch();
+        int seated = other.roster().isSeated(branches.standby(0).name()) ? 0 : 1;
+        other.runFor(ofSeconds(1));
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(seated);
+        absent.kill();
+        for (String name :
+                Stream.concat(Departure.FOLDERS.stream(), Stream.of("epochs")).toList()) {
+            Disk lost = absent.disk().disk().folder(name);
+            lost.list().forEach(lost::delete);
+        }
+        PublicKey before = kept.roster().requireNode(absent.name()).votingKey();
+
+        absent.expectFence();
+        absent.start();
+        branches.assertFollows(absent);
+
+        ExpectedFailure.promise(
+                () -> assertNotEquals(before, absent.replica().orderingReport().votingKey(), "it keeps the key"));
     }
 
     /// Its bank has not signed, and its last news is a certificate of the other branch.

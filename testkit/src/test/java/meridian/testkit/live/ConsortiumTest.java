@@ -94,6 +94,7 @@ class ConsortiumTest {
         run("Alder", "enact", proposal);
         join("Ash");
 
+        rotateByFileAfterARevocation();
         run("Ash", "account open Ash-1");
         run("Alder", "pay Alder-1 Ash-1 2.00");
         for (String kind : List.of("payment", "gateway", "governance")) run("Ash", "bank rotate-key " + kind);
@@ -127,6 +128,21 @@ class ConsortiumTest {
         assertTrue(Launcher.run("balance", "Ash-1", "--dir", root.resolve("Ash"))
                 .succeeded()
                 .contains("1.25"));
+    }
+
+    /// The first key leaks before Birch has taken it up, so it is still the `.next` one.
+    private void rotateByFileAfterARevocation() {
+        run("Birch", "bank rotate-key payment --out", root.resolve("leaked.json"));
+        run("Birch", "enact", root.resolve("leaked.json"));
+        var leaked =
+                KeyFile.read(root.resolve("Birch/banks/Birch/payment.key.next")).key();
+        Path revocation = root.resolve("revocation.json");
+        run("Alder", "propose revoke-key Birch " + leaked + " --out", revocation);
+        FOUNDERS.forEach(bank -> run(bank, "approve", revocation));
+        run("Birch", "enact", revocation);
+
+        run("Birch", "bank rotate-key payment --out", root.resolve("fresh.json"));
+        run("Birch", "enact", root.resolve("fresh.json"));
     }
 
     @AfterEach

@@ -156,6 +156,13 @@ class RestartSignaturesTest extends SevenBanks {
                 .toList();
 
         assertEquals(new Doubt(List.of(), List.of(), List.of()), Doubt.of(plan(honest, reports), voters, List.of()));
+        Report own = reports.getLast().report();
+        var withEarlier = new ArrayList<>(reports.subList(0, 6));
+        withEarlier.add(signed(own.offering(own.offers(), own.highestSeen(), own.timeMillis() - 1000)));
+        assertEquals(
+                List.of(own.bank()),
+                Doubt.of(plan(honest, withEarlier), voters, List.of()).unheard(),
+                "it may have cancelled that report, and paid");
         var refusal = assertThrows(MalformedException.class, () -> plan(honest, reports.subList(2, 7)));
         assertTrue(String.valueOf(refusal.getMessage()).contains("4 of the 5 needed"), refusal::toString);
     }
