@@ -100,9 +100,10 @@ public final class RestartCommand extends CommandGroup {
         Withdrawal.holdGateways(cluster, party.allBanks());
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);
-            Report.Signed report = Withdrawal.report(bank, otherGateways, seen);
+            Report.Signed made = Withdrawal.report(bank, otherGateways, seen);
             Bank listed = known.bankNamed(bank.name());
-            if (listed != null && !Doubt.hasVote(listed)) report = Withdrawal.redate(bank);
+            boolean hasVote = listed == null ? !bank.nodes().isEmpty() : Doubt.hasVote(listed);
+            Report.Signed report = hasVote ? made : Withdrawal.redate(bank);
             var otherKeys = bank.approveWithEveryKey(report.report()).stream()
                     .filter(each -> !each.signature().equals(report.signature()))
                     .toList();
