@@ -143,12 +143,21 @@ public final class BankSystems {
                 var used = new Offer(bank, operation.id());
                 if (!agreement.wasMade(used)
                         && !returned.contains(used)
-                        && used.id().getMostSignificantBits() != SealNames.ID_HIGH
+                        && !pointsToAPayment(bank, operation)
                         && !claimsAReturn(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
+    }
+
+    private boolean pointsToAPayment(int bank, Operation operation) {
+        if (!(operation instanceof Operation.Cancel cancel)
+                || cancel.id().getMostSignificantBits() != SealNames.ID_HIGH) return false;
+        String hex = cancel.reference().hex();
+        if (!hex.matches("0b.{32}")) return false;
+        var target = new Offer(bank, Pacs002.idIn(hex.substring(2)));
+        return agreement.wasMade(target) || returned.contains(target);
     }
 
     private boolean claimsAReturn(int bank, Operation operation) {
