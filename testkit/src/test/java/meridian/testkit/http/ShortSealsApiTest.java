@@ -39,4 +39,16 @@ class ShortSealsApiTest extends SealsApiTest {
         assertEquals("PDNG possible_duplicate", sendUnasked("B03", withoutUetr(withBothNames(id, "T-6", 6, "1"))));
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(withBothNames(id, "T-7", 7, "1"))));
     }
+
+    /// A short seal has no check of its identifiers, and a `TxId` with no date finds no other payment.
+    @Test
+    @KnownBug("but was: <ACSC>")
+    void aReturnIsNotPaidIfOnlyItsUetrFits() throws Exception {
+        UUID id = randomUUID();
+        assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T-31", 31, "5")));
+
+        String status = send("B02", pacs004("M", part("R", tag("OrgnlTxId", "another") + quote(id), "1")));
+
+        promise(() -> assertEquals("PDNG conflicting_identifiers", status));
+    }
 }
