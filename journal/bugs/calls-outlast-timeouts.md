@@ -6,7 +6,9 @@
 
 **Cause:** four fetches ran at a time, each until its deadline, and those behind them were looked at only when one ended. Elsewhere each step of a call took the whole timeout afresh, a costly call first waited up to 10 s for its turn, and every timeout was kept by the bank's loop, so none passed while that hung on a disk.
 
-**Fix:** waiting receipts expire at each tick, and a fetch makes room for the next after 200 ms. A call has one deadline, from when its request has come. A feed receipt is tried for 2 s at most before the feed is asked. If the loop has stalled, the socket's thread ends an overdue call, with 503 for a read and 500 for a write, and the request stays charged until the loop lets it go.
+**Fix:** waiting receipts expire at each tick, and a fetch makes room for the next after 200 ms. A call has one deadline, from when its request has come. A feed receipt is tried for 2 s at most before the feed is asked.
+
+A write at a stalled gateway gets 500 on purpose. It is queued and may yet be signed, and 500 is the error that says so, whereas a caller may take 503 to mean that nothing was sent. If the loop has stalled, the socket's thread ends an overdue call, with 503 for a read and 500 for a write, and the request stays charged until the loop lets it go.
 
 **Test:** `WaitingCallsTest`, `BanksApartTest`, `HeldByRequestsTest`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only table files were verified, and a running RocksDB never reads that list.
 
-**Fix.** Each copy is opened before it is stored, and must give the index's own summary. If not, the index is repaired.
+**Fix.** Each copy is opened before it is stored, and must give the index's own summary. If not, the index is repaired. So it is if the copying itself meets damage, which has no test.
 
 **Cost.** One read-only opening for each backup.
 

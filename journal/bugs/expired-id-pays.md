@@ -10,6 +10,6 @@
 
 **Cost.** Up to two round trips at such a start. If the ledger's time were ahead by more than the horizon, fresh ids would expire.
 
-**Left.** A writer that has been deposed and has not heard of it can call an id expired that its successor signed within the last second of the horizon.
+**Beside it.** A writer that did not know of its successor called an id expired that the successor had on its way. The feed did not have it yet, and then it paid. `expired` now waits for the poll that proves a refusal, and is `pending` without it. That costs a round trip.
 
-**Test.** `IdHorizonTest.anExpiredIdStaysSo…` and the next.
+**Test.** `IdHorizonTest.anExpiredIdStaysSo…` and the next two.

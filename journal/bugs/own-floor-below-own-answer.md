@@ -8,7 +8,7 @@
 
 **Fix.** `Floor.above`, through which every read passes, raises it to the highest height that any caller may have been given. That holds without a quorum too. Doing so only while there is a quorum was not chosen, since the promise has no such condition. A gateway that has just started asks a quorum once, unless its own start batch has shown it the present. With no quorum it goes by the certificates on its disk.
 
-**What cannot be cured.** A gateway that starts on an empty or old disk, and hears no quorum, has nothing to tell it of its earlier answers. A power loss can also take back the newest COMMIT certificate, which is written without a sync. That could be cured by a sync before every answer, which was not tried.
+**What cannot be cured.** A gateway that starts on an empty or old disk, and hears no quorum, has nothing to tell it of its earlier answers. A power loss can also take back the newest COMMIT certificate, which is written without a sync. That could be cured by a sync before every answer, which was not tried. `OwnFloorTest.norDoesOneThatLostPower` is expected to fail.
 
 **Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page.
 

@@ -99,7 +99,7 @@ public final class DayCommand extends CommandGroup {
             @Option(
                             names = "--date",
                             paramLabel = "DATE",
-                            description = "The booking date in a camt.053, if not that of the close in UTC.")
+                            description = "The booking date in a camt.053, if not the day's own or that of its close.")
                     @Nullable
                     LocalDate date)
             throws IOException, InterruptedException {

@@ -104,6 +104,9 @@ final class BackupWriter {
         } catch (DamagedIndexException e) {
             store.condemn(e);
             throw e;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof DamagedIndexException damage) store.condemn(damage);
+            throw e;
         } finally {
             Folders.delete(copy);
         }

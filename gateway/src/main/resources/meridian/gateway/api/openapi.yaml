@@ -6,7 +6,7 @@ info:
     A bank's way onto the ledger. Every certified outcome and every read has been checked against the signatures of
     2f+1 committee members. Answers may gain fields, so a client should ignore those that it does not know.
 
-    A token acts for one bank, within its scopes: `read` for every GET, `pay` for payments, `treasury` for funding and
+    A token acts for one bank, within its scopes: `read` for every GET but the inbox's, `pay` for payments, `treasury` for funding and
     closing a day, and `operate` for takeovers, reloads and snapshots. Either `pay` or `treasury` may cancel an id.
 servers:
   - url: /
@@ -299,7 +299,7 @@ paths:
         - { name: format, in: query, schema: { type: string, enum: [csv, camt.053], default: csv } }
         - name: date
           in: query
-          description: The booking date in a camt.053. By default, the date in UTC on which the day closed.
+          description: The booking date in a camt.053. By default the day's date, or else the UTC date of its close.
           schema: { type: string, format: date }
         - name: account
           in: query
@@ -622,7 +622,7 @@ components:
     OwnFloor:
       name: own_floor
       in: query
-      description: The caller has seen no height above `min_height`, so the gateway need not confirm with a quorum that it is current.
+      description: The caller has seen no height above `min_height`, so the gateway need not confirm with a quorum that it is current. The read is still below no earlier answer of this gateway.
       schema: { type: boolean }
     Timeout:
       name: timeout_ms
@@ -701,7 +701,7 @@ components:
       additionalProperties: false
       required: [id, from, to, amount]
       properties:
-        id: { type: string, format: uuid, description: Chosen by the paying bank. It is never forgotten. }
+        id: { type: string, format: uuid, description: Chosen by the paying bank. It is forgotten only behind the bank's horizon. }
         from: { $ref: "#/components/schemas/Account" }
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
@@ -758,7 +758,7 @@ components:
         from: { $ref: "#/components/schemas/Account" }
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
-        expires_ms: { type: integer, format: int64 }
+        expires_ms: { type: integer, format: int64, description: "While it is open, the expiry that it has now." }
         reference: { type: string }
         placed: { $ref: "#/components/schemas/Position" }
         ended: { $ref: "#/components/schemas/Position" }

@@ -122,10 +122,11 @@ final class SimIndex implements GatewayStore {
         return write(() -> keepOnly(0));
     }
 
-    /// Its backup has the first half of the chain.
+    /// A chain of even length has a backup of its first half, and any other has none.
     @Override
     public CompletableFuture<Marker> repair() {
-        return write(() -> keepOnly(additions.size() / 2)).thenApply(_ -> marker());
+        return write(() -> keepOnly(additions.size() % 2 == 0 ? additions.size() / 2 : 0))
+                .thenApply(_ -> marker());
     }
 
     private void keepOnly(int batches) {

@@ -185,6 +185,33 @@ class IdHorizonTest {
         assertEquals(Status.EXPIRED, send(writer, old).status());
     }
 
+    /// Its caller would find nothing in the feed, and pay again under a new id.
+    @Test
+    void aWriterThatDoesNotKnowOfItsSuccessorCallsNoIdExpiredThatIsStillOnItsWay() {
+        SimGateway spare = bank.addSpare();
+        consortium.runFor(ofSeconds(2));
+        var _ = consortium.network().drop(envelope -> envelope.to().equals(writer.name()) && showsTheChain(envelope));
+        var _ = await(spare.core().takeOver(ofSeconds(10)));
+        var held = consortium
+                .network()
+                .drop(envelope -> envelope.isFrom(spare) && envelope.carries(ClientMessage.Submit.class));
+        Operation late = transfer(idAged(HORIZON));
+        var signed = spare.submit(late, null, ofSeconds(10));
+        consortium.runFor(Duration.ofMillis(1500));
+
+        Answer told = send(writer, late);
+        held.end();
+
+        assertEquals(Status.APPLIED, await(signed).status());
+        assertEquals(Status.PENDING, told.status());
+    }
+
+    private static boolean showsTheChain(Envelope envelope) {
+        return envelope.message() instanceof ClientMessage.Executed(var pushes)
+                ? pushes.stream().anyMatch(push -> !push.batches().isEmpty())
+                : !envelope.carries(ClientMessage.Certified.class) && !envelope.carries(ClientMessage.Polled.class);
+    }
+
     @Test
     void inAnOutageAForgottenIdIsNotCalledRefused() {
         Operation paid = transfer(idAged(Duration.ZERO));

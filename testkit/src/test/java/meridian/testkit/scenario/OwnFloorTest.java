@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import meridian.client.Answer;
 import meridian.client.Await;
@@ -80,6 +81,24 @@ class OwnFloorTest {
         var lower = writer.balance(alice.id(), 1, true);
         consortium.await("the read to end", lower::isDone);
         assertTrue(lower.isCompletedExceptionally());
+    }
+
+    @Test
+    @KnownBug("the read went back")
+    void norDoesOneThatLostPower() {
+        var given = new AtomicLong();
+        leaveTheStandbyBehind(() -> {
+            given.set(await(writer.balance(alice.id(), 0)).height());
+            writer.cutPower();
+        });
+        writer.start();
+        consortium.runFor(ofSeconds(3));
+
+        var next = writer.balance(alice.id(), 1, true);
+        consortium.await("the read to end", next::isDone);
+
+        ExpectedFailure.promise(() -> assertTrue(
+                next.isCompletedExceptionally() || next.join().height() >= given.get(), "the read went back"));
     }
 
     @Test
@@ -278,6 +297,21 @@ class OwnFloorTest {
         long height = send(spare, paid).height();
         consortium.runFor(ofSeconds(1));
         consortium.voters().subList(0, 2).forEach(Host::kill);
+
+        writer.restart();
+        consortium.runFor(ofSeconds(3));
+
+        requireProven(writer.lookup(paid.id(), height, true));
+    }
+
+    @Test
+    void andOneThatThenReachesNoNode() {
+        Operation paid = transfer();
+        long height = send(writer, paid).height();
+        // A crash takes the index's last batches.
+        for (int later = 0; later < 50; later++) send(writer, transfer());
+        consortium.runFor(ofSeconds(1));
+        consortium.nodes().forEach(Host::kill);
 
         writer.restart();
         consortium.runFor(ofSeconds(3));

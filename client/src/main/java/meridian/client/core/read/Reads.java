@@ -309,7 +309,7 @@ public final class Reads implements Guests.Lookups {
         if (answer == null || !isCertified(found)) return found;
         floor.returned(answer.height());
 
-        return new Lookup(answer, found.kind(), floor.give(floor.certifiedHeight()));
+        return new Lookup(answer, found.kind(), floor.give(floor.certifiedOrStoredHeight()));
     }
 
     private static boolean isAbsent(Lookup lookup) {

@@ -176,6 +176,11 @@ public final class Floor {
         return Math.max(certificates.height(), Math.max(highestEarly, highestReturned));
     }
 
+    /// The same, with the certificates of an earlier life, to which a read's floor may be raised.
+    public long certifiedOrStoredHeight() {
+        return hasCaughtUp ? certifiedHeight() : Math.max(certifiedHeight(), stored.highest());
+    }
+
     /// A caller was given this height on other grounds than a certificate that this gateway holds.
     public void returned(long height) {
         highestReturned = Math.max(highestReturned, give(height));

@@ -86,7 +86,7 @@ public final class Admission {
     /// expired, since elsewhere an earlier attempt may still be on its way.
     private boolean expire() {
         if (!horizon.hides(cursor.idHigh(), cursor.idLow())) return false;
-        if (denial == null) submission.answer(position, Status.EXPIRED, Reasons.ID_EXPIRED);
+        if (denial == null) submission.expire(position, Reasons.ID_EXPIRED);
         else submission.answer(position, denial.status(), denial.reason());
         return true;
     }
@@ -155,7 +155,7 @@ public final class Admission {
         } else if (denial != null || submission.hasOpenAnswer()) {
             unknown.forEach(this::leavePending);
         } else if (!isDecided && undecided == null && hasExpired) {
-            unknown.forEach(member -> submission.answer(member, Status.EXPIRED, Reasons.LINKED_ID_EXPIRED));
+            unknown.forEach(member -> submission.expire(member, Reasons.LINKED_ID_EXPIRED));
         } else if (!isDecided && undecided == null) {
             unknown.forEach(member -> submission.answer(member, Status.INVALID, Reasons.LINKED_INVALID));
         } else if (isDecided || undecided == null) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /// A quorum that names this life's includes an honest signer of every certificate, and proves the ids unused. An outage
 /// leaves too few for that. A writer that seems alone then says `refused` with no such claim, once enough members to
 /// include a signer know no better. Otherwise the answer stays `unknown`.
+///
+/// `expired` needs that quorum too, and is `pending` without it.
 public final class Refusals {
     /// Members answer from their network's threads, also in an overload.
     private static final long PATIENCE_NANOS = 1_000_000_000;

@@ -52,6 +52,9 @@ public final class Submission implements Answers {
     /// The positions that are turned away, and become `refused` if [Refusals] says so.
     private @Nullable BitSet unproven;
 
+    /// Those that are `expired` only if [Refusals] shows that no other gateway can have them on their way.
+    private @Nullable BitSet unprovenExpiries;
+
     private @Nullable BitSet unused;
     private List<Rival> rivals = List.of();
     private BooleanSupplier isOutdated = () -> false;
@@ -212,7 +215,7 @@ public final class Submission implements Answers {
     }
 
     public boolean isAnswered() {
-        return unanswered == 0 && !awaitsLook && unproven == null;
+        return unanswered == 0 && !awaitsLook && !awaitsProof();
     }
 
     public BitSet answered() {
@@ -275,17 +278,36 @@ public final class Submission implements Answers {
         unproven.set(position);
     }
 
-    boolean awaitsProof() {
-        return unproven != null;
+    void expire(int position, String reason) {
+        if (isAnswered(position)) return;
+        answer(position, Status.EXPIRED, reason);
+        if (unprovenExpiries == null) unprovenExpiries = new BitSet();
+        unprovenExpiries.set(position);
     }
 
-    /// Makes the positions that await a proof `refused`.
+    private void withdrawUnprovenExpiries() {
+        if (unprovenExpiries == null) return;
+        unprovenExpiries.stream().forEach(position -> {
+            statuses[position] = Status.PENDING;
+            reasons[position] = Reasons.NOT_THE_WRITER;
+        });
+        openReason = Reasons.NOT_THE_WRITER;
+        unprovenExpiries = null;
+    }
+
+    boolean awaitsProof() {
+        return unproven != null || unprovenExpiries != null;
+    }
+
+    /// Makes the positions that await a proof `refused`, or leaves them `expired`.
     void refuse(boolean areUnused) {
+        if (areUnused) unprovenExpiries = null;
         if (unproven == null) return;
         unproven.stream().forEach(areUnused ? this::markUnused : position -> statuses[position] = Status.REFUSED);
     }
 
     void proofEnded() {
+        withdrawUnprovenExpiries();
         unproven = null;
     }
 
