@@ -1,0 +1,53 @@
+# Refuting the limits
+
+A model-run review tried to refute the claims that these bugs have no cure. It read the arguments and the code, and ran nothing,
+so no cure below has been built or tested. A claim is refuted if there is a cure that adds no feature, even one that costs availability.
+
+## Refuted
+
+**A copy of what 4.0.0 paid, which has lost its `TxId` or `InstrId`.** [The argument](copies-by-name.md) names the cure, which is to hold
+its like, and overstates the cost. `EarlierPayments` already keeps most such payments under their accounts and amount, and `Kinship.inFeed`
+does not ask for them. Asking would hold only a transaction with the accounts and amount of one that was paid on its date or later, and
+none dated two days after the switch.
+
+**A copy with no UETR that gives another identifier of the same agent, such as a member id for a BIC.** The argument is that two pasts
+need different answers, but `PDNG possible_duplicate` is true in both. The original already leaves a name for its `TxId` under any agent,
+and one for its message. `Kinship.byName` asks for neither here. It could hold a copy when both lead to one transfer with the same
+accounts. That would stop no payroll, since `TxId`, `MsgId`, `EndToEndId`, date and amount must all agree.
+
+**A paid message runs out after seven days.** [The reason given](bugs/final-on-one-disk.md) is to bound the disk, but `Courier` already
+bounds that for each bank, and answers `too_many_messages` before it pays. So the sender can keep the message until it is acknowledged,
+and only raise the alert after seven days. The cost is that a bank which never acknowledges is at last sent no more returns or pacs.009.
+
+**A bank reads others' batches before the switch, in part.** [A gateway of 4.0.0](bugs/any-bank-read-all-transfers.md) does need whole
+batches that name its bank. But `Disclosure` also gives it any batch of its choice every 10 s at each node, which on a quiet ledger is all
+of them. Without that allowance, a payee would wait until the switch to learn that an offered id went to another use. No answer would be wrong.
+
+**A short seal after the switch, in part.** On a ledger founded under version 4 no honest gateway writes [one](bugs/seal-of-144-bits.md)
+on a transfer. `verify` and `verify-message` have the genesis, so they could refuse a seal with 144 bits there, where they now only warn.
+
+## Choices, not limits
+
+- **A twin that 1.0.0 left unpaid.** The two pasts do differ, in one stored id, and [a search](bugs/unsealed-twins.md) once told them apart.
+  But twins are now rejected on every ledger, and the answer is true.
+- **The exit code of `status`** could be changed. It is as documented.
+
+## Not refuted
+
+| Claim | What was tried |
+|---|---|
+| A copy with another UETR, `TxId` or date, or with no name and another `MsgId`, and a return with another `RtrId` | Holding its like. But that is how senders make a second payment, so such a hold would never end |
+| A copy at another bank | Asking that bank, or a table at the nodes. Both are new features |
+| What 1.0.0 paid stays `PDNG`, what it rejected for its currency can pay, and an old payment is not found by its `TxId` | Reading the feed. What is needed was never stored |
+| A plain reference can read as a seal before the switch | Closer checks. A seal of 4.0.0 can have the very same bytes |
+| Two keys and two secrets give two refs | One deposit for the bank, whatever its key. A bank that had lost the secret could then never offer again |
+| A payer can pay unasked | Consent on the ledger is a new feature |
+| An offer stays pending while its payer is down or suspended | The payee could stop accepting, but the payer can still pay that id unasked. Cancels by a suspended bank would be a new right, for a key that may be stolen |
+| A message is lost with both its disks | A third disk only moves the limit |
+| A paid id becomes `expired` | Searching the chain, which is a whole pass for each such id |
+| One random id in 80,000 is refused | Never forgetting an id stamped before the ledger began. That leaves one in about 570,000 for each year of its age, so it narrows the limit and does not end it |
+| A gateway whose blocks every archive has lost never pays | Paying only freshly stamped ids. The lost blocks may hold those too |
+| The filter grows with random ids | `FilterMemory` does cap it, and no answer changes |
+| An index of 4.0.0 with a horizon cannot be checked locally | Its counts and hashes, which agree after the loss. It is rebuilt, so nothing pays twice |
+| A flood from its own address drives out a newcomer | Other orders of eviction. The flood can imitate whatever is favoured |
+| A ceremony cannot name a bank that no signer's node saw | No report holds its name |
