@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import meridian.cli.CommandFailure;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile;
@@ -158,6 +159,23 @@ class GatewayCallsTest {
         assertEquals(
                 "/gateway-2/v1/feed?timeout_ms=8000&from_height=13&from_index=0&restarts=1&min_height=12&own_floor=true",
                 List.copyOf(asked).getLast());
+    }
+
+    @Test
+    void aReportThatIsRefusedForAnOverloadIsAskedForAgain() throws Exception {
+        var asks = new AtomicInteger();
+        server.createContext("/gateway-2", exchange -> {
+            try (exchange) {
+                boolean isFirst = exchange.getRequestURI().getPath().endsWith("/report") && asks.getAndIncrement() == 0;
+                byte[] body = (isFirst ? "{\"error\": \"overloaded\"}" : "{}").getBytes(UTF_8);
+                exchange.sendResponseHeaders(isFirst ? 429 : 200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        var report = new LongRead(http, cluster.gatewaysOf("B02"), "/v1/report");
+
+        assertEquals("{}", report.into((body, _) -> new String(body.readAllBytes(), UTF_8)));
+        assertEquals(2, asks.get());
     }
 
     @Test

@@ -26,9 +26,15 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param folder for temporary files, and for where the days ended
 /// @param minHeight the answer holds at this height or a later one
-public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minHeight, Duration patience) {
+/// @param onEntry is told of each entry that a report reads, and may end the report with an exception
+public record BusinessDays(
+        Gateway gateway, DayBook book, Path folder, long minHeight, Duration patience, Runnable onEntry) {
     /// Read from the index under one hold of its lock.
     private static final int ENTRIES_AT_ONCE = 8192;
+
+    public BusinessDays(Gateway gateway, DayBook book, Path folder, long minHeight, Duration patience) {
+        this(gateway, book, folder, minHeight, patience, () -> {});
+    }
 
     /// A day that is proven to be closed.
     private record Closed(long day, LedgerFacts now, int lineage) {}
@@ -94,7 +100,7 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
         Closed closed = requireClosed(day);
         book.awaitEndOf(day, patience);
         Totals kept = book.use(closed.lineage, index -> index.closed(day));
-        return (kept != null ? kept : read(closed, _ -> {})).positions(closed.now.height());
+        return (kept != null ? kept : read(closed, _ -> onEntry.run())).positions(closed.now.height());
     }
 
     /// Empty for a day that was never open under a schedule.
@@ -154,6 +160,7 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
             var sorter = new EntrySorter(folder, EntrySorter.RUN_ENTRIES);
             try {
                 Day day = source.fill(entry -> {
+                    onEntry.run();
                     if (entry.event().movesMoney()
                             && (only == null || entry.account().equals(only))) sorter.add(entry);
                 });
@@ -262,6 +269,10 @@ public record BusinessDays(Gateway gateway, DayBook book, Path folder, long minH
 
     /// The same through its gateway [with the caller's own floor][Gateway#withOwnFloor], or without.
     public BusinessDays through(Gateway same) {
-        return new BusinessDays(same, book, folder, minHeight, patience);
+        return new BusinessDays(same, book, folder, minHeight, patience, onEntry);
+    }
+
+    public BusinessDays tellingOfEachEntry(Runnable listener) {
+        return new BusinessDays(gateway, book, folder, minHeight, patience, listener);
     }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,6 +41,9 @@ final class DayRoutes {
 
     /// A run of entries being sorted, and a page of the feed.
     private static final long BYTES_OF_A_REPORT = 14 << 20;
+
+    private static final long BYTES_OF_A_SHORT_REPORT = 1 << 20;
+    private static final long ENTRIES_OF_A_SHORT_REPORT = 2048;
 
     @FunctionalInterface
     private interface Report {
@@ -220,9 +224,16 @@ final class DayRoutes {
     /// Makes a report on a thread of its own, which counts against the bank's share until the answer is written.
     private static CompletableFuture<Response> start(Call call, Report report) {
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
-        BusinessDays days =
-                call.tenant().hosted().days(call.minHeight(), patience).through(call.gateway());
-        call.request().hold(BYTES_OF_A_REPORT);
+        call.request().hold(BYTES_OF_A_SHORT_REPORT);
+        var entries = new AtomicLong();
+        BusinessDays days = call.tenant()
+                .hosted()
+                .days(call.minHeight(), patience)
+                .through(call.gateway())
+                .tellingOfEachEntry(() -> {
+                    if (entries.getAndIncrement() == ENTRIES_OF_A_SHORT_REPORT)
+                        call.request().hold(BYTES_OF_A_REPORT - BYTES_OF_A_SHORT_REPORT);
+                });
         Semaphore share = call.tenant().reports();
         if (!share.tryAcquire())
             throw new HttpError(429, "overloaded", "too many of this bank's reports are under way");

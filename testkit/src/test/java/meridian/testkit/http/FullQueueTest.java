@@ -62,14 +62,22 @@ class FullQueueTest {
                     200,
                     ledger.asBank("B02", "/v1/transfers", transfers("B02", 3)).status());
 
+            neighbours.resize(budget.totalBytes() - (8 << 20));
+            assertEquals(200, ledger.asBank("B02", "/v1/report", null).status());
+
             neighbours.release();
-            assertTrue(ledger.asBank("B01", "/v1/transfers?timeout_ms=1", file)
+            assertTrue(ledger.asBank("B01", "/v1/transfers?timeout_ms=1&label=" + randomUUID(), file)
                     .text()
                     .contains("pending"));
             SmallLedger.await(
                     "only the queue is charged",
                     () -> budget.heldBytes() > 0 && budget.heldBytes() < 2L * file.length());
             SmallLedger.await("all is given back", () -> budget.heldBytes() == 0);
+
+            neighbours.resize(budget.totalBytes() - (8 << 20));
+            assertEquals(429, ledger.asBank("B01", "/v1/report", null).status());
+            neighbours.release();
+            assertEquals(200, ledger.asBank("B01", "/v1/report", null).status());
         }
     }
 
