@@ -22,8 +22,13 @@ class SealsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
 
         wipeTheGateway();
-        var _ = next("B02", "pacs.002", id);
-        assertFalse(ledger.asBank("B02", "/v1/inbox", null).text().contains(plain));
+        var told = new StringBuilder();
+        SmallLedger.await(
+                "the accepted payment",
+                () -> told.append(ledger.asBank("B02", "/v1/inbox", null).text())
+                                .indexOf(id.toString())
+                        >= 0);
+        assertFalse(told.toString().contains(plain));
     }
 
     @Test

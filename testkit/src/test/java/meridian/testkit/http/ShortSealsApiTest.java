@@ -1,12 +1,16 @@
 package meridian.testkit.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.UUID;
+import meridian.gateway.iso.Pacs008;
 import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// The same before the switch to version 4 of the rules.
 class ShortSealsApiTest extends SealsApiTest {
@@ -29,13 +33,36 @@ class ShortSealsApiTest extends SealsApiTest {
         promise(() -> assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, TxId", "11, InstrId"})
+    @KnownBug("but was: <ACSC>")
+    void aCopyOfWhatTheFourthReleasePaidIsNotPaidOnceItHasLostAnIdentifier(int account, String lost) throws Exception {
+        String name = "N-" + account;
+        String original = withoutUetr(withBothNames(randomUUID(), name, account, "1"))
+                .replace("TxId", lost)
+                .replace(">M<", ">M-" + account + "<");
+        var read = Pacs008.read(original.getBytes(UTF_8), null, 1)
+                .messages()
+                .getFirst()
+                .transactions()
+                .getFirst();
+        payAsTheFourthReleaseDid(read.identity().id(ledger.genesis().roster()), account);
+
+        String copy = original.replace(tag(lost, name), "");
+        promise(() -> assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy)));
+    }
+
+    private void payAsTheFourthReleaseDid(UUID id, int account) throws Exception {
+        String receipt = "/v1/transfers/" + pay(randomUUID(), "B03-8", "B02-8", "8") + "/receipt";
+        String keyId = ledger.asBank("B03", receipt, null).field("reference").substring(4, 12);
+        transfer(id, account, "0801" + keyId + "5a".repeat(26));
+    }
+
     /// Release 4.0.0 left no name in the seal of a UETR with no `TxId`.
     @Test
     void aCopyThatHasLostItsUetrIsFoundInTheFeed() throws Exception {
         UUID id = randomUUID();
-        String receipt = "/v1/transfers/" + pay(randomUUID(), "B03-8", "B02-8", "8") + "/receipt";
-        String keyId = ledger.asBank("B03", receipt, null).field("reference").substring(4, 12);
-        transfer(id, 6, "0801" + keyId + "5a".repeat(26));
+        payAsTheFourthReleaseDid(id, 6);
         assertEquals("PDNG possible_duplicate", sendUnasked("B03", withoutUetr(withBothNames(id, "T-6", 6, "1"))));
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(withBothNames(id, "T-7", 7, "1"))));
     }
