@@ -121,6 +121,7 @@ class ProcessDutiesTest {
             assertEquals(503, status);
             SmallLedger.await(
                     "it has taken over", () -> ledger.gatewayOf("B01").status().state() == GatewayState.SUPERSEDED);
+            SmallLedger.await("it writes", () -> spare.gateway("B01").status().state() == GatewayState.WRITING);
         }
     }
 

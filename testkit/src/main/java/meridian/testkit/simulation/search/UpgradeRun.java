@@ -191,7 +191,7 @@ final class UpgradeRun {
         if (begun == null) return;
         for (SimNode node : consortium.nodes()) {
             GATED.require(
-                    node.hasMarkedFolder() || newestSnapshot(node) < begun.height(),
+                    node.hasMarkOf(next) || newestSnapshot(node) < begun.height(),
                     () -> node + " has stored a state with the new forms, and no mark");
         }
     }
