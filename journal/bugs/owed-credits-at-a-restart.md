@@ -8,4 +8,6 @@
 
 **Fix.** [The mark](unacknowledged-messages-deleted.md) alone says what is owed. The ten minutes apply only to a gateway that has none. At an upgrade the old index's position becomes the mark.
 
-**Test.** `MessageLifeTest.afterALongStopExactlyTheUnacknowledgedCreditsAreTold`.
+**Cost.** Release 4.0.0 saves that position only with each 4 MiB of its index, and not at a stop. So an upgrade repeats the acknowledged credits since then.
+
+**Test.** `MessageLifeTest.afterALongStopExactlyTheUnacknowledgedCreditsAreTold`, and `InboxMarkTest`.

@@ -96,6 +96,9 @@ public final class Courier {
         boolean isAtAnotherBank;
         /// On the disk of another gateway of this bank.
         boolean isCopied;
+        /// Meanwhile the receiver's disk does not count, since it may be this one.
+        boolean awaitsCopy;
+
         boolean seeksDisk;
         /// Whether a restart ceremony may have voided its transfer.
         boolean isDoubted;
@@ -114,7 +117,7 @@ public final class Courier {
 
         /// Whether its sender can be given a final answer.
         boolean isSafe() {
-            int disks = (saving.getNow(false) ? 1 : 0) + (isAtAnotherBank ? 1 : 0) + (isCopied ? 1 : 0);
+            int disks = (saving.getNow(false) ? 1 : 0) + (isAtAnotherBank && !awaitsCopy ? 1 : 0) + (isCopied ? 1 : 0);
             return reach == Reach.TAKEN || (item.side() == Side.PAID && disks >= 2);
         }
 
@@ -294,6 +297,14 @@ public final class Courier {
     }
 
     private void awaitSecondDisk(Errand errand, Note.Notice notice, Runnable caller) {
+        if (spool.isSharedWith(errand.item.bank()) && !errand.isCopied && !errand.isAtAnotherBank) {
+            errand.awaitsCopy = true;
+            askForCopy(errand, notice);
+            loop.after(RECEIVERS_HEAD_START_NANOS, () -> {
+                errand.awaitsCopy = false;
+                errand.review();
+            });
+        }
         await(errand, KEEPING.toNanos(), caller);
         post.wake(errand.item.bank(), loop.wallMillis() + KEEPING.toMillis());
         if (!errand.seeksDisk) seekDisk(errand, notice, RECEIVERS_HEAD_START_NANOS);
@@ -305,9 +316,13 @@ public final class Courier {
             errand.seeksDisk = false;
             if (errand.callers.isEmpty()) return;
             post(errand.item.bank(), Note.encode(notice), PATIENCE_NANOS);
-            post(gateway.bank(), Note.encode(new Note.Copy(errand.item.bank(), notice)), PATIENCE_NANOS);
+            askForCopy(errand, notice);
             seekDisk(errand, notice, Math.min(2 * pauseNanos, 2 * PATIENCE_NANOS));
         });
+    }
+
+    private void askForCopy(Errand errand, Note.Notice notice) {
+        post(gateway.bank(), Note.encode(new Note.Copy(errand.item.bank(), notice)), PATIENCE_NANOS);
     }
 
     /// Unless it is saved, or being saved.

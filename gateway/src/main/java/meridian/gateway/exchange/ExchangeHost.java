@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -29,6 +30,9 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// Shared by all the banks of a process, and each made when one first needs it.
     private static final Map<Integer, Loop> THREADS = new ConcurrentHashMap<>();
+
+    /// The banks that this process has served.
+    private static final Set<Integer> HOSTED = ConcurrentHashMap.newKeySet();
 
     private static final int MAX_THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 8);
 
@@ -62,7 +66,9 @@ public final class ExchangeHost implements AutoCloseable {
         spool = new FolderSpool(
                 data.resolve("letters.1-" + whose),
                 data.resolve("inbox-mark.1-" + whose),
-                side -> (side == Spool.Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet());
+                side -> (side == Spool.Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet(),
+                bank -> bank != gateway.bank() && HOSTED.contains(bank));
+        HOSTED.add(gateway.bank());
         lives = new Lives(gateway, new Machine());
     }
 
@@ -70,7 +76,7 @@ public final class ExchangeHost implements AutoCloseable {
     public void resume() {
         lives.awaitKnock();
         boolean isUpgraded = Files.exists(formerFolder);
-        if (isUpgraded) retireFormerIndex();
+        if (isUpgraded) retire(formerFolder, spool);
         if (isUpgraded
                 || Files.exists(folder)
                 || !spool.items(Spool.Side.PAID).isEmpty()
@@ -79,12 +85,13 @@ public final class ExchangeHost implements AutoCloseable {
         }
     }
 
-    /// Its position was that of the oldest credit that the bank's system had yet to take.
-    private void retireFormerIndex() {
+    /// Its position was that of the oldest credit that the bank's system had yet to take. If none has reached
+    /// the disk, every credit may be owed.
+    static void retire(Path formerFolder, Spool spool) {
         try (var former = new RocksFates(formerFolder)) {
             FateStore.Position owed = former.position();
             var mark = new Spool.Mark(owed.height(), 0, Math.max(0, owed.restarts()));
-            if (owed.height() == 1 || spool.putMark(mark).join()) former.clear();
+            if (spool.mark() != null || spool.putMark(mark).join()) former.clear();
         } catch (UnavailableException | UncheckedIOException e) {
             LOG.log(Level.WARNING, "cannot take over " + formerFolder + ": " + e.getMessage());
         }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and its callers try
 /// again.
-record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut) implements Spool {
+record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut, IntPredicate isNeighbour) implements Spool {
     private static final System.Logger LOG = System.getLogger(FolderSpool.class.getName());
     private static final Pattern NAME =
             Pattern.compile("([A-Z]+)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
@@ -85,6 +86,11 @@ record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut) implements
                 report("delete from", e);
             }
         });
+    }
+
+    @Override
+    public boolean isSharedWith(int bank) {
+        return isNeighbour.test(bank);
     }
 
     @Override

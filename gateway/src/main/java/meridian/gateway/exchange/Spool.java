@@ -38,6 +38,9 @@ public interface Spool {
     /// It follows any [#put] of that item. A crash may undo it.
     void remove(Item item);
 
+    /// Whether a gateway of that bank runs in this process, so that its copy may be on this same disk.
+    boolean isSharedWith(int bank);
+
     /// For the operator's metrics.
     void countRunOut(Side side);
 

@@ -17,6 +17,7 @@ public final class SimSpool implements Spool {
     private final Map<Item, byte[]> letters = new LinkedHashMap<>();
     private boolean isFailing;
     private int runOut;
+    private int neighbour = -1;
     private @Nullable Mark mark;
 
     /// Meanwhile it can neither write nor read a message.
@@ -46,6 +47,15 @@ public final class SimSpool implements Spool {
 
     public int runOut() {
         return runOut;
+    }
+
+    public void shareWith(int bank) {
+        neighbour = bank;
+    }
+
+    @Override
+    public boolean isSharedWith(int bank) {
+        return bank == neighbour;
     }
 
     @Override

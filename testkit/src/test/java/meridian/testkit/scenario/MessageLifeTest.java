@@ -137,6 +137,20 @@ class MessageLifeTest {
     }
 
     @Test
+    void aMessageBetweenTwoBanksOfOneProcessIsAlsoKeptByTheSendersSpare() {
+        Offer original = banks.paid(10);
+        banks.systems.resume(consortium.bank(PAYEE).addSpare());
+        consortium.runFor(ofSeconds(3));
+        payee.spool().shareWith(0);
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+        payee.wipe();
+        payer.wipe();
+        banks.restart(payer);
+
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+    }
+
+    @Test
     void aBankThatHasNeverUsedMessagesIsWokenToKeepAReturn() {
         Offer original = banks.paid(10);
         payer.wipe();

@@ -1,0 +1,53 @@
+package meridian.gateway.exchange;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InboxMarkTest {
+    private static Spool spoolIn(Path data) {
+        return new FolderSpool(data.resolve("letters"), data.resolve("mark"), _ -> {}, _ -> false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUpgradeOwesAllThatTheFormerIndexMayHaveOwed(boolean hasPosition, @TempDir Path data) {
+        Path former = data.resolve("former");
+        try (var index = new RocksFates(former)) {
+            assertEquals(FateStore.Position.START, index.position());
+            if (hasPosition) index.write(Map.of(), List.of(), new FateStore.Position(70, 2));
+        }
+        ExchangeHost.retire(former, spoolIn(data));
+
+        assertEquals(
+                hasPosition ? new Spool.Mark(70, 0, 2) : new Spool.Mark(1, 0, 0),
+                spoolIn(data).mark());
+        assertFalse(Files.exists(former));
+    }
+
+    @Test
+    void aDamagedMarkIsNeverBelieved(@TempDir Path data) throws IOException {
+        assertTrue(spoolIn(data).putMark(new Spool.Mark(70, 3, 1)).join());
+        byte[] sound = Files.readAllBytes(data.resolve("mark"));
+        for (int at = 0; at < sound.length; at += 5) {
+            byte[] flipped = sound.clone();
+            flipped[at] ^= 1;
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
+                Files.write(data.resolve("mark"), damaged);
+                assertNull(spoolIn(data).mark());
+            }
+        }
+    }
+}
