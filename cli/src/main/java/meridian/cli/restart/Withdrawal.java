@@ -34,6 +34,7 @@ import meridian.replica.restart.Report;
 import meridian.replica.restart.Rivals;
 import meridian.replica.restart.Salvage;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
 /// A bank's first step in a restart: it stops believing the old committee, for good, and hands in what it holds.
@@ -164,12 +165,19 @@ final class Withdrawal {
         return bank.cluster().dataOf(gateway).resolve(bank.name());
     }
 
-    /// A bank's folder lies inside its gateway's data folder.
-    private static void setAside(Path data) throws IOException {
+    /// A bank's folder lies inside its gateway's data folder. Its waiting messages stay, since nothing could bring
+    /// them back, and the gateway itself drops those of voided transfers.
+    static void setAside(Path data) throws IOException {
         if (!Files.exists(data)) return;
         Path aside = data.resolveSibling(
                 data.getFileName() + ".abandoned-" + Instant.now().getEpochSecond());
         DurableFiles.move(data, aside);
+        try (var waiting = Files.newDirectoryStream(aside, "{letters,inbox-mark}.*")) {
+            for (Path kept : waiting) {
+                if (!Files.exists(data)) SecretFiles.createFolder(data);
+                DurableFiles.move(kept, data.resolve(kept.getFileName()));
+            }
+        }
         noteKept(aside);
     }
 
