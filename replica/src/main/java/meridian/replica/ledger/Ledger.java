@@ -254,7 +254,7 @@ public final class Ledger {
         return state.rules().prove(account, settled.values().rules(), summary());
     }
 
-    /// Proves an open hold against [#commit]. Empty also if a block that is not final has placed or ended it.
+    /// Proves an open hold against [#commit].
     public Optional<HoldProof> proveHold(int payerBank, UUID id) {
         return state.rules().proveHold(payerBank, id, summary());
     }

@@ -11,12 +11,14 @@ import meridian.client.core.Gateway;
 import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Finding;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Parameter;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
+import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Machine;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,31 @@ class TrueTermsTest {
             assertTrue(expiresMs > Machine.START_MILLIS + 60_000 && expiresMs <= latestMs);
         }
         assertTrue(expiryAt(consortium.bank(2), hold).isCompletedExceptionally());
+    }
+
+    @Test
+    void aHoldIsStillProvenWhileItsPostingIsStuckInAnOutage() {
+        long placedFor = Machine.START_MILLIS + DAY_MS;
+        var hold = new Operation.Hold(
+                payer.newId(), payer.account(0).id(), payee.account(0).id(), 5, placedFor, Reference.NONE);
+        long height = consortium.awaitCertificate(payer.submit(hold)).answer().height();
+        consortium.runFor(ofSeconds(1));
+        // It would still have the hold, since it executes only final blocks.
+        consortium.node("standby-1").kill();
+        consortium.runFor(ofSeconds(1));
+        var leader = consortium.leader();
+        var _ = payee.submit(
+                new Operation.HoldDecision(Kind.POST_HOLD, payee.newId(), hold.id(), hold.from(), hold.to(), 5));
+        consortium.voters().stream()
+                .filter(node -> !node.equals(leader))
+                .limit(2)
+                .forEach(SimNode::kill);
+        consortium.runFor(ofSeconds(4));
+
+        var expiry = payer.gateway().core().withOwnFloor().expiryOf(hold, height, ofSeconds(2));
+        consortium.await("the expiry", expiry::isDone);
+
+        assertEquals(placedFor, expiry.join());
     }
 
     @Test

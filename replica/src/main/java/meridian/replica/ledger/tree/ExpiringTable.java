@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,7 +33,7 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
     public record Key(int bank, Hash name) {}
 
     /// Banks choose the names, so they are compared and never hashed.
-    private static final Comparator<Key> KEY_ORDER = Comparator.comparingInt(Key::bank)
+    static final Comparator<Key> KEY_ORDER = Comparator.comparingInt(Key::bank)
             .thenComparingLong(key -> key.name().a())
             .thenComparingLong(key -> key.name().b())
             .thenComparingLong(key -> key.name().c())
@@ -45,6 +46,7 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
     private record Placed<E extends Entry>(int record, E entry, int referenceRecord) {}
 
     private final RecordTree tree;
+    private final Function<Reader, E> read;
     private final BitSet used = new BitSet();
     private final Map<Key, Placed<E>> byKey = new TreeMap<>(KEY_ORDER);
     private final TreeSet<Placed<E>> byExpiry = new TreeSet<>(
@@ -55,6 +57,7 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
     /// Takes over a tree that is empty or was checked against a state root.
     public ExpiringTable(RecordTree tree, Function<Reader, E> read) {
         this.tree = tree;
+        this.read = read;
         var referenceRecords = new int[tree.size()];
         Arrays.fill(referenceRecords, NO_RECORD);
         for (int record = 0; record < tree.size(); record++) {
@@ -80,13 +83,15 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
         return placed == null ? null : placed.entry();
     }
 
-    /// Gives an entry's record and its path in the settled tree, if that has the entry just as it is now.
+    /// Gives an entry's record and its path in the settled tree, if that has it.
     public <P> Optional<P> prove(Key key, BiFunction<Bytes, TreePath, P> proof) {
         Placed<E> placed = byKey.get(key);
-        if (placed == null || placed.record() >= tree.settledSize()) return Optional.empty();
-        byte[] settled = tree.settledCopyOf(placed.record());
-        if (!Arrays.equals(settled, tree.copyOf(placed.record()))) return Optional.empty();
-        return Optional.of(proof.apply(new Bytes(settled), tree.path(placed.record())));
+        int record = Objects.requireNonNullElse(tree.formerRecordOf(key), placed == null ? NO_RECORD : placed.record());
+        if (record == NO_RECORD || record >= tree.settledSize()) return Optional.empty();
+        byte[] settled = tree.settledCopyOf(record);
+        var in = new Reader(settled);
+        if (in.u8() != ENTRY || !in.whole(read).key().equals(key)) return Optional.empty();
+        return Optional.of(proof.apply(new Bytes(settled), tree.path(record)));
     }
 
     public Reference referenceOf(Key key) {
@@ -118,6 +123,7 @@ public final class ExpiringTable<E extends ExpiringTable.Entry> {
         if (placed == null) return;
         unindex(placed);
         tree.onRollBack(() -> index(placed));
+        tree.noteRemoval(key, placed.record());
         free(placed.record());
         if (placed.referenceRecord() != NO_RECORD) free(placed.referenceRecord());
     }

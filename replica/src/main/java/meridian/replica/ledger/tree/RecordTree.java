@@ -137,6 +137,18 @@ public final class RecordTree {
         return savepoints.subList(settledAt, savepoints.size()).reversed();
     }
 
+    void noteRemoval(ExpiringTable.Key key, int record) {
+        if (newest != null) newest.removed().putIfAbsent(key, record);
+    }
+
+    /// Where a key was before its first removal that is not settled.
+    @Nullable
+    Integer formerRecordOf(ExpiringTable.Key key) {
+        Integer record = null;
+        for (Savepoint savepoint : unsettled()) record = savepoint.removed().getOrDefault(key, record);
+        return record;
+    }
+
     byte[] settledCopyOf(int index) {
         byte[] copy = copyOf(index);
         for (Savepoint savepoint : unsettled()) savepoint.oldBytes().revert(index, copy);

@@ -3,6 +3,8 @@ package meridian.replica.ledger.tree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import meridian.protocol.crypto.Hash;
 
@@ -18,6 +20,9 @@ final class Savepoint {
     private final List<List<OldHashes>> oldHashes = new ArrayList<>();
     private final List<Runnable> inverses = new ArrayList<>();
 
+    /// The record that each key had before an [ExpiringTable] first removed it.
+    private final Map<ExpiringTable.Key, Integer> removed = new TreeMap<>(ExpiringTable.KEY_ORDER);
+
     /// @param oldBytes is empty
     Savepoint(int size, OldBytes oldBytes) {
         this.oldBytes = oldBytes;
@@ -27,6 +32,10 @@ final class Savepoint {
     /// The number of records that the tree had.
     int size() {
         return size;
+    }
+
+    Map<ExpiringTable.Key, Integer> removed() {
+        return removed;
     }
 
     OldBytes oldBytes() {
