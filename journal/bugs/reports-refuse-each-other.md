@@ -8,6 +8,11 @@
 
 **Fix.** A report counts 1 MiB until it has read 2,048 entries. The commands for reports ask again each second, for up to ten minutes.
 
-**Cost.** A long report can be refused after its first entries were read.
+**Cost.** A long report can be refused after its first entries were read. When 249 banks all asked for long ones without pause on 500 MB,
+only 9 to 14 were served in each run of under a minute.
+
+**Unexplained.** In the first of four such runs, no bank could pay from the moment that the reports began, though the gateway lived.
+Its logs were not kept. It had just taken 17 million transfers at twice the rate of the last run, so the nodes may have filled their
+shared 5 GB disk. The other runs had at least 1.1 GB left, and did not show it.
 
 **Tests.** `FullQueueTest.workCountsInTheBudgetForAsLongAsItLivesAndIsRefusedBeyondIt` and `GatewayCallsTest`.
