@@ -167,6 +167,14 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [checks-of-3.0.0](checks-of-3.0.0.md): The last searches for failing seeds, and the removals that went unnoticed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes of 3.0.0 cost the main job. **Superseded** by [national-on-machines](national-on-machines.md).
 
+## The fixes of 5.0.0
+
+- [copies-by-name](copies-by-name.md): One rule for copies.
+- [refuting-the-limits](refuting-the-limits.md): Refuting the limits.
+- [second-gate](second-gate.md): The gate to version 4 of the rules.
+- [whole-index](whole-index.md): An index that is known to be whole.
+- [cost-of-5.0.0](cost-of-5.0.0.md): What the fixes of 5.0.0 cost.
+
 ## Earlier figures
 
 - [earlier-gateway-and-fault-figures](earlier-gateway-and-fault-figures.md): Earlier figures of gateways and fault runs.
