@@ -471,3 +471,4 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [voided-credits-in-the-inbox](voided-credits-in-the-inbox.md): The inbox outlived the blocks that a ceremony voided.
 - [voided-roster-stays-pinned](voided-roster-stays-pinned.md): A node went on admitting peers by a voided roster.
 - [voided-votes-outlive-a-ceremony](voided-votes-outlive-a-ceremony.md): A key that had voted in voided epochs convicted its honest node, or stopped the ledger.
+- [pending-transfers-shed](pending-transfers-shed.md): An overloaded gateway dropped transfers that it had called `pending`.

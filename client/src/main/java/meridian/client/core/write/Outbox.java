@@ -126,7 +126,7 @@ public final class Outbox {
         var shed = new ArrayDeque<Parcel>();
         long excess = limit.excess(openOperations(), now);
         while (!queued.isEmpty()
-                && !queued.getLast().isInTurn()
+                && !queued.getLast().mustBeSigned()
                 && excess >= queued.getLast().count()) {
             shed.addFirst(queued.removeLast());
             excess -= shed.getFirst().count();

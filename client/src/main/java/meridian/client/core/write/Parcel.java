@@ -62,7 +62,7 @@ final class Parcel {
     private Basis earlyBasis = Basis.NONE;
     private long earlyNanos;
     private int answeredEarly;
-    private boolean isInTurn;
+    private boolean mustBeSigned;
 
     Parcel(int expectedBytes, long begunNanos) {
         operations = new byte[expectedBytes];
@@ -192,15 +192,16 @@ final class Parcel {
     /// Callers may retry for as long as an outage lasts, and one that has left is charged to nobody.
     private void join(int slot, Submission submission, int position, @Nullable String conflict, boolean isOriginal) {
         if (extendLastRun(slot, submission, position, conflict, isOriginal)) return;
-        isInTurn |= submission.turn() != null;
+        mustBeSigned |= submission.turn() != null;
         var run = new Run(submission, position, slot, conflict, isOriginal);
         runs.add(run);
-        run.submission.whenHandedBack(() -> runs.remove(run));
+        run.submission.whenHandedBack(() -> mustBeSigned |= runs.remove(run));
     }
 
-    /// Whether a labelled write has waited for it. Others may have followed that one, so it must be signed.
-    boolean isInTurn() {
-        return isInTurn;
+    /// Whether a labelled write has waited for it, which others may have followed, or a caller has left with `pending`
+    /// and could not be told of a refusal.
+    boolean mustBeSigned() {
+        return mustBeSigned;
     }
 
     /// Tells all who wait for it that it will never be signed, and returns them.
