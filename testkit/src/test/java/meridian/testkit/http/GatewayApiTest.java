@@ -59,11 +59,10 @@ class GatewayApiTest {
         return ledger.asBank("B01", path + (path.contains("?") ? "&" : "?") + "timeout_ms=60000", null);
     }
 
-    private static long chainBatches() throws Exception {
-        return ledger.asBank("B01", "/v1/status", null)
-                .json()
-                .required("chain_batches")
-                .longValue();
+    /// Adds a batch to the bank's chain, and gives its proven number. The count in a status can be a moment old.
+    private static long nextBatch() throws Exception {
+        Answer declined = post("/v1/transfers?receipts=true", transfer(randomUUID(), "B01-999999", "B02-1", "1.00"));
+        return verified(declined.json().required("receipt")).proof().header().sequence();
     }
 
     private static String balanceOf(String account) throws Exception {
@@ -85,10 +84,11 @@ class GatewayApiTest {
     }
 
     private static UUID provenId(JsonNode receipt) {
-        return Receipt.verify(receipt, ledger.genesis(), Ed25519.SCHEME)
-                .value()
-                .operation()
-                .id();
+        return verified(receipt).operation().id();
+    }
+
+    private static Receipt verified(JsonNode receipt) {
+        return Receipt.verify(receipt, ledger.genesis(), Ed25519.SCHEME).value();
     }
 
     @Test
@@ -105,10 +105,10 @@ class GatewayApiTest {
                         bank.bank(), bank.paymentKey(), bank.gatewayKey(), bank.tokenFile(), bank.tokens(), true)),
                 Duration.ZERO);
         try (var spare = GatewayProcess.start(settings, data, ClientSettings.DEFAULT)) {
-            long batches = chainBatches();
+            long before = nextBatch();
             SmallLedger.await("a whole rehearsal", () -> spare.rehearseWhenIdle(Duration.ZERO, 80) == 80);
             assertEquals(GatewayState.SPARE, spare.gateway(bank.bank()).status().state());
-            assertEquals(batches, chainBatches());
+            assertEquals(before + 1, nextBatch());
         }
     }
 
