@@ -37,6 +37,9 @@ final class Content {
     /// As in Unicode's stream-safe format. Normalising takes time by the square of a run's length.
     private static final int MAX_MARKS_IN_A_ROW = 30;
 
+    /// One ligature can become eighteen letters. A text may double, and gain what 140 of those would.
+    private static final int MAX_EXTRA_CHARS = 140 * 18;
+
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
     private final MessageDigest digest = Sha256.newDigest();
@@ -173,6 +176,7 @@ final class Content {
             char c = text.charAt(i);
             if (c < ' ' || c > '~' || (c == ' ' && last == ' ')) {
                 requireShortRunsOfMarks(text);
+                requireLittleGrowth(text);
                 return evenlySpaced(Normalizer.normalize(text, Normalizer.Form.NFKC));
             }
             last = c;
@@ -191,6 +195,16 @@ final class Content {
             if (run > MAX_MARKS_IN_A_ROW) {
                 throw Pacs008.malformed(null, "a text has more than " + MAX_MARKS_IN_A_ROW + " accents on one letter");
             }
+        }
+    }
+
+    /// Tries it in pieces, since the whole might not fit in memory.
+    private static void requireLittleGrowth(String text) {
+        long room = 2L * text.length() + MAX_EXTRA_CHARS;
+        for (int start = 0; start < text.length(); start += TYPICAL_CHARS) {
+            String piece = text.substring(start, Math.min(text.length(), start + TYPICAL_CHARS));
+            room -= Normalizer.normalize(piece, Normalizer.Form.NFKC).length();
+            if (room < 0) throw Pacs008.malformed(null, "a long text has so many ligatures that it more than doubles");
         }
     }
 

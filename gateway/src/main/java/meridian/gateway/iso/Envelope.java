@@ -2,9 +2,9 @@ package meridian.gateway.iso;
 
 import static meridian.gateway.iso.Pacs008.NAME;
 import static meridian.gateway.iso.Pacs008.malformed;
-import static meridian.gateway.iso.Pacs008.typeIn;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +12,7 @@ import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import meridian.gateway.iso.Document.Unhandled;
 import org.codehaus.stax2.XMLStreamReader2;
+import org.jspecify.annotations.Nullable;
 
 /// Walks through whatever surrounds a document's messages. It reads each pacs.008, and notes each other message.
 final class Envelope {
@@ -42,6 +43,7 @@ final class Envelope {
     private final List<Unhandled> unhandled = new ArrayList<>();
     private final List<Element> keptPayments = new ArrayList<>();
     private final List<Posted.Other> keptOthers = new ArrayList<>();
+    private final Map<@Nullable String, String> typesByNamespace = new HashMap<>();
     private int room;
 
     /// What the business header before the next message says of it.
@@ -68,7 +70,7 @@ final class Envelope {
 
     private void readElement(String parent) throws XMLStreamException {
         String name = xml.getLocalName();
-        String type = typeOf(xml);
+        String type = typeOfElement();
         if (name.equals("AppHdr")) {
             readBusinessHeader();
         } else if (!type.startsWith(NAME)) {
@@ -165,11 +167,15 @@ final class Envelope {
     }
 
     /// An envelope's elements count as pacs.008, so that the search goes on inside them.
-    private static String typeOf(XMLStreamReader2 xml) {
+    private String typeOfElement() {
         String type = typeIn(xml.getNamespaceURI());
         String byName = TYPES_BY_ELEMENT.get(xml.getLocalName());
         if (byName == null || !type.startsWith(NAME)) return type;
         String ofChildren = typeIn(xml.getNamespaceURI(""));
         return ofChildren.startsWith(byName) ? ofChildren : byName;
+    }
+
+    private String typeIn(@Nullable String namespace) {
+        return typesByNamespace.computeIfAbsent(namespace, Pacs008::typeIn);
     }
 }

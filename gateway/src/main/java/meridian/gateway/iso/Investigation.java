@@ -29,7 +29,7 @@ public record Investigation(@Nullable Agent sender, Agent receiver, Bytes xml) {
                 RouteTerms.agentAt(message, "Assgnmt", "Assgnr", "Agt").orElse(null),
                 RouteTerms.agentAt(message, "Assgnmt", "Assgne", "Agt")
                         .orElseThrow(() -> missing("Assgnmt/Assgne/Agt")),
-                new Bytes(Posted.letterSized(Posted.write(sent.type(), namespace, sent.kind(), message.children()))));
+                new Bytes(Posted.writeLetter(sent.type(), namespace, sent.kind(), message.children())));
     }
 
     /// Of a recall, so that the other bank can act on it.

@@ -69,7 +69,8 @@ public final class Pacs008 {
             var xml = (XMLStreamReader2) PARSERS.createXMLStreamReader(bytes);
             try {
                 String declared = xml.getEncoding();
-                Posted read = new Envelope(keeps ? new Recorder(xml) : xml, maxTransactions).read();
+                Posted read =
+                        new Envelope(keeps ? new Recorder(xml) : new ShortNamespaces(xml), maxTransactions).read();
                 bytes.requireClear(declared, charset, whole);
                 return read;
             } finally {

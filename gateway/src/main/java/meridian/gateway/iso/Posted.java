@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.wire.Bytes;
+import org.apache.commons.io.output.ThresholdingOutputStream;
 
 /// A document whose messages may be of any type, each kept whole.
 ///
@@ -100,7 +101,7 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
                 List<Element> parts = shared.isEmpty()
                         ? message.children()
                         : Stream.concat(shared.stream(), Stream.of(transaction)).toList();
-                cuttings.add(letterSized(write(document.messages().get(i).version(), header.namespace(), kind, parts)));
+                cuttings.add(writeLetter(document.messages().get(i).version(), header.namespace(), kind, parts));
                 bytes += cuttings.getLast().length;
                 if (bytes > MAX_BYTES_IN_ALL) throw Pacs008.tooMany();
             }
@@ -120,15 +121,28 @@ public record Posted(Document document, List<Element> payments, List<Other> othe
                 .toList());
     }
 
-    static byte[] letterSized(byte[] xml) {
-        if (xml.length <= MAX_CUTTING_BYTES) return xml;
-        throw new Invalid(413, "too_large", "a transaction with its header may have 200 KiB");
+    static byte[] writeLetter(String version, String namespace, Kind kind, List<Element> parts) {
+        return write(
+                version, namespace, kind, parts, MAX_CUTTING_BYTES, "a transaction with its header may have 200 KiB");
     }
 
     static byte[] write(String version, String namespace, Kind kind, List<Element> parts) {
+        return write(
+                version, namespace, kind, parts, MAX_BYTES_IN_ALL, "a message may have 24 MiB without its prefixes");
+    }
+
+    /// Stops at the limit, since elements that have lost their prefixes can be a hundred times as long.
+    private static byte[] write(
+            String version, String namespace, Kind kind, List<Element> parts, int maxBytes, String limit) {
         var bytes = new ByteArrayOutputStream(2048);
+        var bounded = new ThresholdingOutputStream(
+                maxBytes,
+                _ -> {
+                    throw new Invalid(413, "too_large", limit);
+                },
+                _ -> bytes);
         try {
-            XmlOutput xml = XmlOutput.inNamespace(bytes, namespace).open(kind.root);
+            XmlOutput xml = XmlOutput.inNamespace(bounded, namespace).open(kind.root);
             for (Element part : parts) xml.copy(part, namespace);
             xml.finish();
         } catch (UncheckedIOException _) {

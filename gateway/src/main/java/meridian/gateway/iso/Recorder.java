@@ -11,10 +11,9 @@ import javax.xml.namespace.QName;
 import javax.xml.stream.XMLStreamException;
 import meridian.gateway.json.Invalid;
 import org.codehaus.stax2.XMLStreamReader2;
-import org.codehaus.stax2.util.StreamReader2Delegate;
 
 /// Keeps the messages that an [Envelope] walks through, so that what is passed on is what was read.
-final class Recorder extends StreamReader2Delegate {
+final class Recorder extends ShortNamespaces {
     private static final int MAX_ELEMENTS = 400_000;
 
     private final ArrayDeque<Element> open = new ArrayDeque<>();
@@ -46,15 +45,6 @@ final class Recorder extends StreamReader2Delegate {
             default -> {}
         }
         return event;
-    }
-
-    @Override
-    public void skipElement() throws XMLStreamException {
-        for (int depth = 1; depth > 0; ) {
-            int event = next();
-            if (event == START_ELEMENT) depth++;
-            else if (event == END_ELEMENT) depth--;
-        }
     }
 
     private static void dropLayout(List<Object> content) {
