@@ -5,8 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signable;
@@ -312,6 +314,17 @@ public final class Replica implements Part {
         @Override
         public void signedEarlier(Commit commit) {
             catchup.requireInChain(commit);
+        }
+
+        @Override
+        public void withLogged(long height, int count, Consumer<List<BlockHeader>> taker) {
+            follower.withChain(
+                    height,
+                    chain -> taker.accept(LongStream.range(height, height + count)
+                            .mapToObj(chain::block)
+                            .takeWhile(Optional::isPresent)
+                            .map(stored -> stored.orElseThrow().block().header())
+                            .toList()));
         }
 
         @Override

@@ -1,7 +1,9 @@
 package meridian.replica.seat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import meridian.protocol.chain.Block;
+import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.vote.Certificate;
@@ -24,6 +26,9 @@ public interface Execution {
 
     /// This node's last COMMIT, if its state has got past that height without executing it in this life.
     void signedEarlier(Commit commit);
+
+    /// Gives `taker`, on some other loop, the headers of up to `count` logged blocks in a row from this height.
+    void withLogged(long height, int count, Consumer<List<BlockHeader>> taker);
 
     /// A proof whose signatures hold.
     void accuse(Misbehaviour proof);
