@@ -1,4 +1,4 @@
-# An absent node does not follow a restart below a governance key that it has executed
+# An absent node did not follow a restart below a governance key that it has executed
 
 **Found by** a model-run test of the latest fixes, by reading, and then shown on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A node [holds a restart to its own roster](replaced-key-signs-restart.md), under which one of the three approvals is by a replaced key. The bank's signature under its new key is in the plan's file, and not in the restart that nodes pass on.
 
-**Open.** A restart could carry those signatures between nodes, and leave them out of receipts. That changes the messages and the log of epochs, so that no released node or SDK could read such a restart. It was not built. A node with an empty data folder has no such roster.
+**Fix.** After the switch to version 4 of the rules, `finish` adds those signatures to the restart as further approvals of the same banks. A verifier counts only each bank's first, and a node with a later roster any that fits it.
 
-**Test.** `LostRostersTest.anAbsentNodeFollowsARestartBelowAGovernanceKeyThatItHasExecuted` is expected to fail.
+**Cost.** Earlier verifiers refuse the receipts of a ledger with such a restart. So before the switch it is not made, and the absent node needs an empty data folder.
+
+**Test.** `LostRostersTest.anAbsentNodeFollowsARestartBelowAGovernanceKeyThatItHasExecuted`, which failed before, and the vectors in `4/`.

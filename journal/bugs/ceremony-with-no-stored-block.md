@@ -6,6 +6,8 @@
 
 **Cause.** A plan proves its roster by a stored certificate, and block logs are synced only every 200 ms.
 
-**Fix.** The first block is synced at once. That leaves the time of one sync. To close it, a plan would have to prove its roster by the genesis, which is a new form.
+**Fix.** The first block is synced at once. That left the time of one sync. Since 5.0.0 a plan proves its roster by the genesis if no report holds a block, and both verifiers check that. A ledger that has lost every block can be restarted in the same way, with `--void-lost-blocks`.
 
-**Test.** `CeremonyTest.aLedgerCanBeRestartedJustAfterItsFirstPayment`.
+**Cost.** Earlier verifiers refuse the receipts of a ledger with such a restart.
+
+**Test.** `CeremonyTest.aLedgerCanBeRestartedJustAfterItsFirstPayment` and the case after it, which failed before, `LostRostersTest.withNoBlockLeft…`, and the vectors in `4/`.

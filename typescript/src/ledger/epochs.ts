@@ -12,7 +12,7 @@ interface Handover {
 
 /** The committees that a chain of handovers proves, from the founding one on. */
 export class Epochs {
-  readonly #ledger: Buffer;
+  readonly #genesis: Genesis;
   readonly #ended = new Map<bigint, { committee: Committee; end: Commit }>();
   readonly #handovers: Buffer[] = [];
   readonly #orders: Restart["order"][] = [];
@@ -20,7 +20,7 @@ export class Epochs {
   #current: Committee;
 
   constructor(genesis: Genesis, handovers: readonly Buffer[] = []) {
-    this.#ledger = genesis.hash;
+    this.#genesis = genesis;
     this.#current = genesis.committee;
     this.#first = genesis.committee.epoch;
     this.follow(handovers);
@@ -77,7 +77,7 @@ export class Epochs {
       check(commit.encoded.equals(ended.end.encoded), `epoch ${commit.epoch} ended with another commit`);
       if (certificate.seals.length === 0) return;
     }
-    checkQuorum(certificate, committee, this.#ledger);
+    checkQuorum(certificate, committee, this.#genesis.hash);
   }
 
   /** Refuses a height that a fork has put in dispute, unless the commit that vouches for it is the restart's or later. */
@@ -116,8 +116,8 @@ export class Epochs {
     const end = restart.order.ends[r.u8()];
     check(end, "a restart has no such step");
     const checkSigned = () => {
-      this.checkCertificate(restart.certificate);
-      checkRestart(restart, this.#ledger);
+      if (restart.certificate.commit.height > 0n) this.checkCertificate(restart.certificate);
+      checkRestart(restart, this.#genesis);
     };
     return { end, order: restart.order, checkSigned };
   }

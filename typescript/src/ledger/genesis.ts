@@ -13,6 +13,7 @@ export interface Genesis {
   readonly decimals: number;
   readonly banks: readonly string[];
   readonly committee: Committee;
+  readonly governors: readonly { name: string; governanceKey: Buffer }[];
 }
 
 const ROLES = ["core", "standby", "watcher"] as const;
@@ -68,6 +69,9 @@ export function parseGenesis(json: string): Genesis {
     currency: file.currency,
     decimals: Number(file.decimals),
     banks: banks.map(({ name }) => name),
+    governors: banks
+      .filter((bank) => bank.class === undefined)
+      .map(({ name, governance_key }) => ({ name, governanceKey: governance_key })),
     committee: { epoch: 1n, firstHeight: 1n, members: seats.map(({ member }) => member) },
   };
 }

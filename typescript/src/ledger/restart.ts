@@ -2,6 +2,7 @@ import { hashUnder, isValidSignature, signedBytes } from "../wire/crypto.js";
 import type { Reader } from "../wire/reader.js";
 import { check } from "../wire/unproven.js";
 import { readCertificate, readCommit, readCommittee } from "./committee.js";
+import type { Genesis } from "./genesis.js";
 import { checkState, readStateSummary } from "./state.js";
 
 /** The end of an epoch that the banks ordered, because its committee could not. */
@@ -58,24 +59,30 @@ export const readRestart = (r: Reader) => ({
 });
 
 /** Checks all but the roster's certificate, which needs the committees so far. */
-export function checkRestart(restart: Restart, ledger: Buffer): void {
+export function checkRestart(restart: Restart, genesis: Genesis): void {
   const { order, roster, recordsHash, state, certificate } = restart;
   const [first] = order.ends;
   check(first && order.ends.length <= 2, "a restart must end one or two epochs");
   check(certificate.commit.height < first.height, "a restart's roster is not from before it");
   check(roster.committee.epoch === first.epoch, "a restart's roster is of another epoch");
+  if (certificate.commit.height === 0n) {
+    check(first.epoch === genesis.committee.epoch, "a restart's roster is of another epoch");
+    checkApprovals(restart, genesis.governors, genesis.hash);
+    return;
+  }
   checkState(state, certificate.commit);
   const membership = hashUnder("membership/1", hashUnder("roster/1", roster.encoded), recordsHash);
   check(membership.equals(state.membership), "a restart's roster is not the state's");
-  checkApprovals(restart, ledger);
+  const voters = roster.banks.filter(({ governs, suspended }) => governs && !suspended);
+  checkApprovals(restart, voters, genesis.hash);
 }
 
-function checkApprovals({ order, roster, approvals }: Restart, ledger: Buffer): void {
-  const voters = roster.banks.filter(({ governs, suspended }) => governs && !suspended);
-  check(new Set(approvals.map(({ bank }) => bank)).size === approvals.length, "a bank approves a restart twice");
-  check(3 * approvals.length > 2 * voters.length, "too few banks approve a restart");
+/** Only a bank's first approval counts. A further one is under a key that it got in voided blocks. */
+function checkApprovals({ order, approvals }: Restart, voters: Genesis["governors"], ledger: Buffer): void {
+  const firsts = new Map(approvals.toReversed().map(({ bank, signature }) => [bank, signature]));
+  check(3 * firsts.size > 2 * voters.length, "too few banks approve a restart");
   const message = signedBytes("restart/1", ledger, order.encoded);
-  for (const { bank, signature } of approvals) {
+  for (const [bank, signature] of firsts) {
     const voter = voters.find(({ name }) => name === bank);
     check(voter && isValidSignature(voter.governanceKey, message, signature), "a restart's approval is not valid");
   }

@@ -33,10 +33,21 @@ record LaterKeys(Map<String, PublicKey> byBank, Roster roster, SigningDomain dom
     /// Whether a signature under the roster's key is the bank's own. A replaced key may be a thief's, so the key that
     /// took its place must have signed the same.
     boolean trusts(String bank, Signable subject, Collection<Approval> countersignatures) {
-        PublicKey later = byBank.get(bank);
-        return later == null
+        return !byBank.containsKey(bank)
                 || countersignatures.stream()
-                        .anyMatch(each -> each.bank().equals(bank) && domain.verify(later, subject, each.signature()));
+                        .anyMatch(each -> each.bank().equals(bank) && isUnderLaterKey(each, subject));
+    }
+
+    List<Approval> among(Collection<Approval> countersignatures, Signable subject) {
+        return countersignatures.stream()
+                .distinct()
+                .filter(each -> isUnderLaterKey(each, subject))
+                .toList();
+    }
+
+    private boolean isUnderLaterKey(Approval word, Signable subject) {
+        PublicKey later = byBank.get(word.bank());
+        return later != null && domain.verify(later, subject, word.signature());
     }
 
     /// The same, with a note if it is not.

@@ -105,6 +105,14 @@ final class Party {
         return new RestartFiles(dir.open().genesis().hash());
     }
 
+    /// The best node for a ceremony that may begin at the genesis, which every node holds.
+    Optional<StoppedNode> stopBestNode(boolean needsNoBlock) throws IOException, InterruptedException {
+        Optional<StoppedNode> best = stopBestNode();
+        var own = banks().stream().flatMap(bank -> bank.nodes().stream()).toList();
+        if (best.isPresent() || !needsNoBlock || own.isEmpty()) return best;
+        return Optional.of(new StoppedNode(dir.open(), own.getFirst()));
+    }
+
     /// A node that holds the ledger. Nodes go on fetching blocks from each other during the ceremony.
     Optional<StoppedNode> stopBestNode() throws IOException, InterruptedException {
         Cluster cluster = dir.open();

@@ -2,6 +2,7 @@ package meridian.cli.restart;
 
 import com.google.auto.service.AutoService;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.PublicFiles;
@@ -28,6 +30,7 @@ import meridian.client.store.EarlyFile;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.json.Json;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.EpochsFile;
@@ -155,7 +158,10 @@ public final class RestartCommand extends CommandGroup {
         } else {
             var given = reports.stream().map(party.files()::readReportFile).toList();
             SigningDomain domain = party.founding().domain();
-            try (var node = party.stopBestNode()
+            Roster founders = party.dir.open().genesis().roster();
+            boolean noneHasABlock = given.stream()
+                    .allMatch(each -> each.under(founders, domain).report().certificate() == null);
+            try (var node = party.stopBestNode(noneHasABlock)
                     .orElseThrow(
                             () -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
                 var rehearsal = node.rehearse();
@@ -235,12 +241,14 @@ public final class RestartCommand extends CommandGroup {
         for (OwnBank bank : party.allBanks()) requireNotOutdated(bank, plan, ceremony);
         var offered = new ArrayList<>(approvalsIn(copies, party));
         try (var stopped = new StoppedNodes(cluster)) {
-            StoppedNode node = party.stopBestNode().map(stopped::hold).orElse(null);
+            StoppedNode node = party.stopBestNode(plan.banks().isOfGenesis())
+                    .map(stopped::hold)
+                    .orElse(null);
             // The last signer may have shown its signature only to nodes.
             if (node != null
                     && node.storedEpochs().endOf(plan.last().epoch()) instanceof Handover.Restarted(var heard, var _)
                     && heard.order().equals(plan.order())) offered.addAll(heard.approvals());
-            List<Handover> handovers = handoversOf(plan, offered, party.founding());
+            List<Handover> handovers = handoversOf(plan, offered, underLaterKeys(copies, party), party.founding());
             for (OwnBank bank : party.allBanks()) {
                 // Once it has finished, its files may hold acts from after the restart.
                 if (new Promises(bank).voter().ceremony() <= ceremony) new LostActs(bank, plan).settle(stopped);
@@ -346,9 +354,7 @@ public final class RestartCommand extends CommandGroup {
         boolean hasFollowed = party.latestBanks().restarts()
                 > KnownBanks.of(plan, party.founding()).restarts();
         LaterKeys later = party.keysSince(plan);
-        var countersignatures = copies.stream()
-                .flatMap(copy -> copy.votes().countersignatures().stream())
-                .toList();
+        var countersignatures = countersignaturesIn(copies);
         return copies.stream()
                 .flatMap(copy -> copy.approvals().stream())
                 .distinct()
@@ -356,8 +362,25 @@ public final class RestartCommand extends CommandGroup {
                 .toList();
     }
 
+    private static List<Approval> countersignaturesIn(List<PlanFile> copies) {
+        return copies.stream()
+                .flatMap(copy -> copy.votes().countersignatures().stream())
+                .toList();
+    }
+
+    /// None before the switch, since release 4.0.0 refuses a restart that has them.
+    private static List<Approval> underLaterKeys(List<PlanFile> copies, Party party) throws IOException {
+        Cluster cluster = party.dir.open();
+        boolean hasSwitched = FourthRules.holdUnder(cluster.genesis().rulesVersion())
+                || cluster.processes().stream()
+                        .anyMatch(each -> Files.exists(cluster.dataOf(each).resolve(FourthRules.FOLDER_MARK)));
+        Plan plan = copies.getFirst().plan();
+        return hasSwitched ? party.keysSince(plan).among(countersignaturesIn(copies), plan.order()) : List.of();
+    }
+
     /// From the genesis to the new committee. Refuses unless the consortium has signed.
-    private static List<Handover> handoversOf(Plan plan, List<Approval> offered, EpochChain founding) {
+    private static List<Handover> handoversOf(
+            Plan plan, List<Approval> offered, List<Approval> later, EpochChain founding) {
         var approvals = Approvals.valid(
                 offered.stream().distinct().toList(), plan.order(), plan.banks().roster(), founding.domain());
         int needed = Approval.needed(plan.banks().roster());
@@ -365,8 +388,10 @@ public final class RestartCommand extends CommandGroup {
             throw new CommandFailure("too few approvals: " + approvals.size() + " of the " + needed
                     + " needed. Banks approve in the third round of 'meridian restart sign'");
         }
+        var banks = approvals.stream().map(Approval::bank).toList();
+        var all = Stream.concat(approvals.stream(), later.stream().filter(each -> banks.contains(each.bank())));
         EpochChain chain = founding.extend(plan.handovers())
-                .extend(new Restart(plan.order(), plan.banks(), approvals).handovers());
+                .extend(new Restart(plan.order(), plan.banks(), all.toList()).handovers());
         return chain.handoversTo(chain.epoch());
     }
 

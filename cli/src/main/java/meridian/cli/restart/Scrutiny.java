@@ -35,7 +35,9 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             for (OwnBank bank : banks) new LostActs(bank, plan).takeNodesBack(stopped, !rounds.wasAccepted());
         }
         try (var stopped = new StoppedNodes(party.dir.open())) {
-            StoppedNode best = party.stopBestNode().map(stopped::hold).orElse(null);
+            StoppedNode best = party.stopBestNode(plan.banks().isOfGenesis())
+                    .map(stopped::hold)
+                    .orElse(null);
             if (best == null) requireVouchedFor("no node here holds the ledger to check the plan on", "");
             else replay(best, banks, reports);
             for (OwnBank bank : banks) {

@@ -68,9 +68,8 @@ final class StoppedNode implements AutoCloseable {
     /// Whether it lacks certified blocks that the planner had.
     boolean isBehind(Plan plan) throws IOException {
         var newest = replica().newestCertificate();
-        return newest == null
-                || newest.statement().height()
-                        < plan.banks().certificate().statement().height();
+        return (newest == null ? 0 : newest.statement().height())
+                < plan.banks().certificate().statement().height();
     }
 
     EpochChain storedEpochs() throws IOException {

@@ -9,6 +9,7 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -51,20 +52,26 @@ public final class EpochChain {
 
     private final SigningDomain domain;
     private final Committee founding;
+
+    /// Those of the genesis. None if only its committee is known.
+    private final List<Bank> founders;
+
     private final List<Handover> handovers;
 
-    private EpochChain(SigningDomain domain, Committee founding, List<Handover> handovers) {
+    private EpochChain(SigningDomain domain, Committee founding, List<Bank> founders, List<Handover> handovers) {
+        this.founders = founders;
         this.domain = domain;
         this.founding = founding;
         this.handovers = handovers;
     }
 
     public static EpochChain of(Genesis genesis, SignatureScheme scheme) {
-        return of(genesis.domain(scheme), genesis.roster().committee());
+        Roster first = genesis.roster();
+        return new EpochChain(genesis.domain(scheme), first.committee(), first.banks(), List.of());
     }
 
     public static EpochChain of(SigningDomain domain, Committee founding) {
-        return new EpochChain(domain, founding, List.of());
+        return new EpochChain(domain, founding, List.of(), List.of());
     }
 
     public SigningDomain domain() {
@@ -73,7 +80,13 @@ public final class EpochChain {
 
     /// The same committees, for a thread that needs another scheme to check with.
     public EpochChain checkingWith(SignatureScheme scheme) {
-        return new EpochChain(new SigningDomain(domain.ledger(), scheme), founding, handovers);
+        return new EpochChain(new SigningDomain(domain.ledger(), scheme), founding, founders, handovers);
+    }
+
+    boolean wasFoundedBy(Roster roster) {
+        return !founders.isEmpty()
+                && roster.banks().equals(founders)
+                && roster.committee().equals(founding);
     }
 
     /// The newest committee that this chain knows of.
@@ -232,7 +245,7 @@ public final class EpochChain {
     /// @throws MalformedException if one is invalid, leaves a gap, or contradicts the chain
     public EpochChain extend(List<Handover> more) {
         var longer = new ArrayList<>(handovers);
-        var chain = new EpochChain(domain, founding, Collections.unmodifiableList(longer));
+        var chain = new EpochChain(domain, founding, founders, Collections.unmodifiableList(longer));
         for (Handover handover : more) {
             Handover known = chain.endOf(handover.last().epoch());
             if (known == null) {
@@ -271,7 +284,7 @@ public final class EpochChain {
             long epoch = handover.last().epoch();
             Handover known = endOf(epoch);
             if (known == null || known.last().equals(handover.last()) || wasRestartedSince(epoch)) continue;
-            EpochChain rival = new EpochChain(domain, founding, handoversTo(epoch)).extend(more);
+            EpochChain rival = new EpochChain(domain, founding, founders, handoversTo(epoch)).extend(more);
             boolean isOrdered = rival.handoversFrom(epoch).stream()
                     .anyMatch(end -> end instanceof Handover.Restarted ordered
                             && completesRestart(ordered)

@@ -10,7 +10,9 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// A roster with the path from it to a certified state root.
+/// A roster with the path from it to a certified state root. Height 0 has no signatures, and the genesis vouches for
+/// its
+/// banks.
 ///
 /// @param recordsHash the other half of the membership state
 public record ProvenRoster(Roster roster, Hash recordsHash, StateSummary state, Certificate<Commit> certificate)
@@ -19,10 +21,18 @@ public record ProvenRoster(Roster roster, Hash recordsHash, StateSummary state, 
     ///
     /// @throws MalformedException if the chain does not vouch for it
     public Roster verified(EpochChain chain) {
+        if (isOfGenesis()) {
+            require(chain.wasFoundedBy(roster), "the roster is not that of the genesis");
+            return roster;
+        }
         require(
                 roster.hashWith(recordsHash).equals(state.membership()) && state.isIn(chain.verify(certificate)),
                 "the roster is not the certified one");
         return roster;
+    }
+
+    public boolean isOfGenesis() {
+        return certificate.statement().height() == 0;
     }
 
     public static ProvenRoster read(Reader in) {

@@ -2,6 +2,7 @@ package meridian.protocol.proof;
 
 import static meridian.protocol.wire.MalformedException.require;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -19,6 +20,8 @@ import meridian.protocol.wire.Writer;
 /// The consortium's word, in place of a committee that can no longer speak, on where its epoch ended.
 ///
 /// @param banks who may approve, proved by the committee that is replaced
+/// @param approvals a bank's first is under its key in that roster. A further one is under a key that it got in voided
+///     blocks, for the nodes that have executed those
 public record Restart(Order order, ProvenRoster banks, List<Approval> approvals) implements Writable {
     /// The results that the banks sign.
     ///
@@ -89,7 +92,9 @@ public record Restart(Order order, ProvenRoster banks, List<Approval> approvals)
         Roster roster = banks.verified(chain);
         require(roster.committee().epoch() == order.epoch(), "the restart is approved by the banks of another epoch");
         require(rosterHeight() < order.ends().getFirst().height(), "the restart leaves out a certified height");
-        Approval.requireConsortium(order, approvals, roster, chain.domain());
+        var first = new LinkedHashMap<String, Approval>();
+        approvals.forEach(each -> first.putIfAbsent(each.bank(), each));
+        Approval.requireConsortium(order, List.copyOf(first.values()), roster, chain.domain());
     }
 
     /// Whether the consortium of another roster has signed too. A change of a governance key, or of a bank's

@@ -333,7 +333,9 @@ public final class Rehearsal {
     }
 
     private ProvenRoster provenRoster() {
-        Certificate<Commit> certificate = follower.blocks().holdings().newest();
+        Certificate<Commit> certificate = height() == 0
+                ? new Certificate<>(base.commit(), List.of())
+                : follower.blocks().holdings().newest();
         if (certificate == null || !certificate.statement().equals(base.commit())) {
             throw new MalformedException(
                     node.name() + " has no certificate for its last block: let it catch up, or name another --node");

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
@@ -34,12 +35,15 @@ import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.HistoryProof;
 import meridian.protocol.proof.OperationProof;
+import meridian.protocol.proof.ProvenRoster;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Restart;
 import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Charter;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Quotas;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
@@ -87,6 +91,28 @@ final class Vectors {
                 IntStream.range(3, 12)
                         .mapToObj(bank -> vectors.bench.approvalOf(bank, restart.order()))
                         .toList());
+        return vectors.byPath();
+    }
+
+    /// Those of a ledger that was restarted before its first block, by approvals of which one has a countersignature.
+    static Map<String, byte[]> restartedAtGenesis() {
+        var vectors = new Vectors(Collections.nCopies(7, Charter.EQUAL));
+        Restart restart = vectors.bench.restart();
+        Approval first = restart.approvals().getFirst();
+        var approvals = new ArrayList<>(restart.approvals());
+        approvals.add(new Approval(first.bank(), approvals.getLast().signature()));
+        ProvenRoster banks = restart.banks();
+        var unsigned = new Certificate<>(
+                new Commit(Genesis.FIRST_EPOCH, 0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null), List.of());
+        Function<Roster, Restart> under = roster -> new Restart(
+                restart.order(), new ProvenRoster(roster, banks.recordsHash(), banks.state(), unsigned), approvals);
+        Roster founders = banks.roster();
+        vectors.handovers.addAll(under.apply(founders).handovers());
+        vectors.run("after-restart", 0, new Operation.Transfer(vectors.id(), ALICE, BOB, 1));
+        vectors.forgeRestart("restart-countersignature-first", under.apply(founders), approvals.reversed());
+        Roster alone = founders;
+        for (Bank other : founders.banks().subList(1, 7)) alone = alone.with(other.withStanding(true, false));
+        vectors.forgeRestart("restart-by-other-founders", under.apply(alone), List.of(first));
         return vectors.byPath();
     }
 

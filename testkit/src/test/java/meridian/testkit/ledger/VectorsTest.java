@@ -29,8 +29,7 @@ import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
-/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of `resized` and
-/// `participants` again.
+/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of `4` again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
     private static final Path SECOND_FOLDER = FOLDER.resolve("2");
@@ -41,12 +40,6 @@ class VectorsTest {
     @Test
     void filesMadeEarlierAndFilesMadeNowGetTheirVerdicts() throws IOException {
         Map<String, byte[]> fresh = Vectors.all();
-        if (Boolean.getBoolean("meridian.writeVectors")) {
-            for (var vector : fresh.entrySet()) {
-                if (!vector.getKey().matches("genesis.json|.*/(grown|shrunk).*")) continue;
-                write(RESIZED_FOLDER.resolve(vector.getKey()), vector.getValue());
-            }
-        }
         assertVerdicts(new TreeMap<>(fresh));
         assertVerdicts(storedIn(FOLDER));
         assertVerdicts(storedIn(SECOND_FOLDER));
@@ -56,8 +49,14 @@ class VectorsTest {
 
     @Test
     void onlyGovernorsCountInTheFilesOfALedgerWithParticipants() throws IOException {
-        Path folder = FOLDER.resolve("participants");
-        Map<String, byte[]> fresh = Vectors.withParticipants();
+        assertVerdicts(new TreeMap<>(Vectors.withParticipants()));
+        assertVerdicts(storedIn(FOLDER.resolve("participants")));
+    }
+
+    @Test
+    void onlyItsFoundersRestartALedgerAtItsGenesis() throws IOException {
+        Path folder = FOLDER.resolve("4");
+        Map<String, byte[]> fresh = Vectors.restartedAtGenesis();
         if (Boolean.getBoolean("meridian.writeVectors")) {
             for (var vector : fresh.entrySet()) write(folder.resolve(vector.getKey()), vector.getValue());
         }

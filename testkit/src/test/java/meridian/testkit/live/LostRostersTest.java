@@ -15,8 +15,6 @@ import meridian.cli.cluster.Processes;
 import meridian.cli.consortium.OwnNodes;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Bank;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +53,20 @@ class LostRostersTest extends CeremonySandbox {
         assertEquals(
                 KeyFile.read(key).key(),
                 OwnNodes.bestKnownRoster(cluster()).requireBank("B04").governanceKey());
+    }
+
+    @Test
+    void withNoBlockLeftTheBanksCanRestartAtTheGenesisButVoidNothingUnasked() throws Exception {
+        awaitPayment();
+        run("down");
+        for (var node : cluster().nodes()) DurableFiles.deleteTree(dataOf(node.name()));
+
+        run("restart report --out " + root);
+        fails("--void-lost-blocks", plan(file));
+        run(plan(file) + " --void-lost-blocks");
+        run("restart sign --void-lost-blocks " + file);
+        run("restart finish " + file);
+        awaitPayment();
     }
 
     /// The thief has the plan's key and the next, but not the last.
@@ -154,7 +166,6 @@ class LostRostersTest extends CeremonySandbox {
     }
 
     @Test
-    @KnownBug("the absent node follows")
     void anAbsentNodeFollowsARestartBelowAGovernanceKeyThatItHasExecuted() throws Exception {
         rotate("B03");
         eventually("core-4 has the key", () -> Files.exists(dir.resolve("core-4/core-4.known-banks")));
@@ -176,8 +187,8 @@ class LostRostersTest extends CeremonySandbox {
                 "roster.json", "restarts.json", "core-4/signed-restart-of-epoch-1", "core-4.signed-restart-of-epoch-1"))
             Files.delete(dir.resolve(ofSigners));
         new Processes(cluster()).start(cluster().node("core-4"));
-        ExpectedFailure.promise(() -> eventually(
-                "the absent node follows", () -> Files.exists(dataOf("core-4").resolve("abandoned-1"))));
+        eventually(
+                "the absent node follows", () -> Files.exists(dataOf("core-4").resolve("abandoned-1")));
     }
 
     @Test

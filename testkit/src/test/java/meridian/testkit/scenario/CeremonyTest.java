@@ -27,8 +27,6 @@ import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Backing;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -72,7 +70,6 @@ class CeremonyTest {
     }
 
     @Test
-    @KnownBug("has no certificate for its last block")
     void soCanOneWhoseFirstBlockNoNodeHasSynced() {
         Consortium young = Simulation.withSeed(1).found();
         young.startAll();
@@ -80,7 +77,8 @@ class CeremonyTest {
         loseTwoDisksInAPowerCut(young);
         var ceremony = new Ceremony(young, young.newDice());
 
-        ExpectedFailure.promise(() -> assertTrue(ceremony.hold()));
+        assertTrue(ceremony.hold());
+        young.awaitService();
     }
 
     private static void loseTwoDisksInAPowerCut(Consortium young) {
