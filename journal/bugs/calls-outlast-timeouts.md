@@ -16,6 +16,8 @@ A write at a stalled gateway gets 500 on purpose. It is queued and may yet be si
 
 **Wrong turns:** asking the feed first would have lost the receipts of declined operations. A stalled write is not 503, which elsewhere means that nothing was sent.
 
+**Since 5.0.0** such a write gets 503 `unavailable` with `Retry-After` after all, since no known condition may give a 500. A planned stop already answered so, only the status `refused` says that nothing was sent, and our clients treat both codes alike. `BanksApartTest` has the case.
+
 ## The 500s under load
 
 A model-run check of a record of requests got HTTP 500 with no hung disk. In two runs that made 41 and 11 of them, most came from a gateway that was rebuilding its index on starved cores.

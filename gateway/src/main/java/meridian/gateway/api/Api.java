@@ -252,9 +252,8 @@ public final class Api {
     /// Timeouts are kept by the bank's own thread, so they stop when it does.
     private static @Nullable HttpError hung(Caller caller, boolean isRead) {
         if (!caller.tenant().gateway().isStalled()) return null;
-        return isRead
-                ? new HttpError(503, "unavailable", "the gateway has stalled")
-                : new HttpError(500, "internal_error", "the gateway has stalled, so the outcome is unknown");
+        return new HttpError(
+                503, "unavailable", "the gateway has stalled" + (isRead ? "" : ", so the outcome is unknown"));
     }
 
     Caller authorize(Request request, List<Scope> anyOf) {

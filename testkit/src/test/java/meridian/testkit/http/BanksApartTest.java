@@ -73,9 +73,9 @@ class BanksApartTest {
             hangs.join();
 
             String body = transfer(randomUUID(), "B01-2", "B02-2", "1.00");
-            assertEquals(
-                    500,
-                    ledger.asBank("B01", "/v1/transfers?timeout_ms=100", body).status());
+            var write = ledger.asBank("B01", "/v1/transfers?timeout_ms=100", body);
+            assertEquals(503, write.status());
+            assertEquals("the gateway has stalled, so the outcome is unknown", write.field("message"));
             assertEquals(
                     503,
                     ledger.asBank("B01", "/v1/accounts/B01-2?timeout_ms=100", null)
