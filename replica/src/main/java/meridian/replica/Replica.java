@@ -21,6 +21,7 @@ import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Direction;
 import meridian.protocol.message.Lane;
+import meridian.protocol.message.MembershipMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
@@ -120,7 +121,8 @@ public final class Replica implements Part {
     }
 
     @Override
-    public void receive(Peer from, Message message) {
+    public void receive(Peer from, Message sent) {
+        Message message = MembershipMessage.Present.unwrapped(sent);
         if (abstention.holds()) {
             Message admitted = abstention.admitted(message);
             if (admitted != null) catchup.receive(from, admitted);
@@ -275,6 +277,11 @@ public final class Replica implements Part {
         }
 
         @Override
+        public void durable(long height) {
+            membership.durable(height);
+        }
+
+        @Override
         public void learnt(EpochChain epochs) {
             accountability.follow(epochs);
         }
@@ -377,6 +384,17 @@ public final class Replica implements Part {
         public @Nullable PublicKey awaitingOrder() {
             OrderingReport report = ordering.report();
             return report.wantsKeyOrdered() ? report.votingKey() : null;
+        }
+
+        @Override
+        public void afterSync(Runnable task) {
+            ordering.afterSync(task);
+        }
+
+        @Override
+        public long syncNanos() {
+            OrderingReport.TermReport term = ordering.report().term();
+            return term == null ? 0 : term.syncNanos();
         }
 
         @Override

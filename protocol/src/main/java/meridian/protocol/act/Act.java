@@ -29,7 +29,8 @@ public sealed interface Act extends Writable {
                 .with(7, Standstill.class, in -> new Standstill(Word.readAll(in, Wait::read)))
                 .with(8, Reprieve.class, in -> new Reprieve(Names.read(in), Word.readAll(in, Plea::read)))
                 .with(9, Safeguard.class, in -> new Safeguard(Word.readAll(in, Concern::read)))
-                .with(10, Reseat.class, Reseat::read);
+                .with(10, Reseat.class, Reseat::read)
+                .with(11, Resize.class, in -> new Resize(Reseating.read(in), Word.readAll(in, Consent::read)));
 
         private Encoding() {}
     }
@@ -44,17 +45,28 @@ public sealed interface Act extends Writable {
         return new Bytes(out.toBytes());
     }
 
-    /// An act that changes who sits, on the word of those who will.
+    /// An act that changes who sits.
     sealed interface OfSeats extends Act {
         Reseating seats();
+    }
 
+    /// One that does so on the word of those who will.
+    sealed interface OfAttestedSeats extends OfSeats {
         List<Attestation.Signed> attestations();
     }
 
-    /// Makes several swaps, or gives the committee the size that the banks have ordered. It ends one epoch.
+    /// From version 4 of the rules, gives the committee the size that the banks have ordered. It ends the epoch.
+    record Resize(Reseating seats, List<Word.Signed<Consent>> consents) implements OfSeats {
+        @Override
+        public void write(Writer out) {
+            out.put(seats).list(consents);
+        }
+    }
+
+    /// Makes several swaps, or under version 3 of the rules a change of size. It ends one epoch.
     ///
     /// @param attestations from every newcomer and from members that stay
-    record Reseat(Reseating seats, List<Attestation.Signed> attestations) implements OfSeats {
+    record Reseat(Reseating seats, List<Attestation.Signed> attestations) implements OfAttestedSeats {
         static Reseat read(Reader in) {
             return new Reseat(Reseating.read(in), in.list(Committee.MAX_SIZE, Attestation.Signed::read));
         }
@@ -68,7 +80,7 @@ public sealed interface Act extends Writable {
     /// Gives one seat to a standby, which ends the epoch.
     ///
     /// @param attestations from the standby and from members that stay
-    record Swap(String leaving, String joining, List<Attestation.Signed> attestations) implements OfSeats {
+    record Swap(String leaving, String joining, List<Attestation.Signed> attestations) implements OfAttestedSeats {
         @Override
         public Reseating seats() {
             return new Reseating(List.of(leaving), List.of(joining));

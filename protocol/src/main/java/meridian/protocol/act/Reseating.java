@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.roster.Names;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
@@ -33,6 +35,10 @@ public record Reseating(List<String> leaving, List<String> joining) implements W
     public List<String> appliedTo(Committee committee) {
         var staying = committee.members().stream().map(Member::name).filter(name -> !leaving.contains(name));
         return Stream.concat(staying, joining.stream()).toList();
+    }
+
+    public Hash hash() {
+        return Sha256.of("reseating/1", this);
     }
 
     public static Reseating read(Reader in) {

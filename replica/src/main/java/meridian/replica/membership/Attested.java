@@ -24,7 +24,7 @@ final class Attested {
     /// one that does not hold is left out, and the act stands if the others suffice.
     ///
     /// @param requireMore refuses attestations that are too few for another reason
-    static List<Attestation> by(Draft draft, Act.OfSeats act, Consumer<List<Attestation>> requireMore) {
+    static List<Attestation> by(Draft draft, Act.OfAttestedSeats act, Consumer<List<Attestation>> requireMore) {
         Consumer<List<Attestation.Signed>> requireSupport = some -> {
             requireReadyQuorum(draft.roster, act.seats(), statementsOf(some));
             requireMore.accept(statementsOf(some));

@@ -18,6 +18,7 @@ import meridian.protocol.wire.MalformedException;
 /// release executes such a block.
 ///
 /// The switches here list every act and change, so that a new one cannot be left out: give it [#AFTER_THE_SWITCH].
+/// Its own rule must also refuse it under version 3, whose blocks release 4.0.0 executes.
 final class KnownActs {
     private static final int AFTER_THE_SWITCH = BlockHeader.LATEST_VERSION + 1;
 
@@ -54,7 +55,7 @@ final class KnownActs {
             case Act.Governance(var proposal, var _) ->
                 Math.max(firstVersionOf(proposal.change()), proposal.needsOwnNames() ? 3 : 1);
             case Act.DatedVotingKey _, Act.Standstill _, Act.Reprieve _, Act.Safeguard _ -> 3;
-            case Act.Reseat _ -> AFTER_THE_SWITCH;
+            case Act.Reseat _, Act.Resize _ -> AFTER_THE_SWITCH;
         };
     }
 

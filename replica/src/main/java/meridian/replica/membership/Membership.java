@@ -22,7 +22,6 @@ import meridian.protocol.act.Plea;
 import meridian.protocol.act.ProvenKey;
 import meridian.protocol.act.Reseating;
 import meridian.protocol.act.Wait;
-import meridian.protocol.act.Word;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
@@ -31,7 +30,6 @@ import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
-import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.MembershipMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
@@ -42,7 +40,6 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
-import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// One node's share in keeping the seats filled and spread. A member complains of those that fail it or are
@@ -59,12 +56,6 @@ public final class Membership implements Part {
     private static final int ROUNDS_TO_GATHER = 2;
 
     private static final int TICKS_BEFORE_ALARM = 30;
-
-    /// How much ledger time may pass between vetting an act and its block.
-    private static final long ORDERING_MILLIS = 1000;
-
-    /// A block takes five syncs at most from its proposal to a standby.
-    private static final long MAX_DELAY_MILLIS = 5 * Timing.HUNG_SYNC_NANOS / 1_000_000;
 
     /// The membership after one block.
     public record Current(MembershipState state, Moment executed) {
@@ -92,7 +83,9 @@ public final class Membership implements Part {
     private final String self;
     private final Signer identity;
     private final VotingKeys keys;
-    private final BooleanSupplier isCurrent;
+    private final Voice voice;
+    private final DiskProbe disk;
+    private final Resizing resizing;
     private final MemberWatch watch;
     private final SwapPlanner planner;
     private final StandstillWatch standstill = new StandstillWatch();
@@ -105,12 +98,10 @@ public final class Membership implements Part {
 
     private volatile @Nullable Current current;
     private volatile SeatReport report = SeatReport.CALM;
-    private volatile @Nullable String openOrder;
     private @Nullable Long run;
     private long ticks;
     private long ticksWanting;
     private long roundsHeld;
-    private long roundsOrdered;
 
     /// `isCurrent` says whether this node is up to date.
     public Membership(
@@ -120,7 +111,6 @@ public final class Membership implements Part {
             Signer identity,
             VotingKeys keys,
             BooleanSupplier isCurrent) {
-        this.isCurrent = isCurrent;
         this.loop = platform.loop("membership");
         this.network = platform.network();
         this.random = platform.random();
@@ -130,6 +120,9 @@ public final class Membership implements Part {
         this.keys = keys;
         this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.nanoTime());
         this.planner = new SwapPlanner(domain);
+        this.voice = new Voice(self, identity, domain, network, loop, isCurrent);
+        this.disk = new DiskProbe(loop, keys::afterSync);
+        this.resizing = new Resizing(voice, keys, disk);
     }
 
     @Override
@@ -148,6 +141,13 @@ public final class Membership implements Part {
         if (message instanceof MembershipMessage.Waited(var signed)) waits.add(name, signed);
         if (message instanceof MembershipMessage.Pleaded(var signed)) pleas.add(name, signed);
         if (message instanceof MembershipMessage.Concerned(var signed)) concerns.add(name, signed);
+        Current now = current;
+        if (now != null) resizing.receive(name, message, now.roster());
+    }
+
+    /// The block log holds everything up to this height. Any thread may call it.
+    public void durable(long height) {
+        disk.durable(height);
     }
 
     /// Call from one thread, after each block and after loading a state.
@@ -177,8 +177,10 @@ public final class Membership implements Part {
         Current now = current;
         if (now == null || act.size() > Limits.ACT_BYTES) return false;
         Moment next = now.next();
-        var later = new Moment(next.height(), next.timeMillis() + ORDERING_MILLIS);
-        return now.state().refusalOf(act, later).isEmpty() && now.state().wouldEnact(act, next);
+        var later = new Moment(next.height(), next.timeMillis() + Voice.ORDERING_MILLIS);
+        return now.state().refusalOf(act, later).isEmpty()
+                && now.state().wouldEnact(act, next)
+                && !resizing.objectsTo(act);
     }
 
     /// See [MembershipState#firstHeightFor]. Any thread may ask.
@@ -190,7 +192,7 @@ public final class Membership implements Part {
     /// Offers an act to the members once, or says why it would be refused. Any thread may call it.
     public Optional<String> submit(Bytes act) {
         Optional<String> refusal = refusalOf(act);
-        if (refusal.isEmpty()) offer(act, requireNonNull(current).roster());
+        if (refusal.isEmpty()) voice.offer(act, requireNonNull(current).roster());
         return refusal;
     }
 
@@ -201,7 +203,7 @@ public final class Membership implements Part {
 
     /// Any thread may ask.
     public SeatReport report() {
-        return report.with(watch.lagMillis(), openOrder);
+        return report.with(watch.lagMillis(), resizing.alarm());
     }
 
     /// Either this node is behind, and its clock gives the time of the next block, or its clock is wrong and the ledger
@@ -218,7 +220,8 @@ public final class Membership implements Part {
     private void enter(Committee committee, long height) {
         watch.watch(committee, height);
         planner.clear();
-        ticksWanting = roundsHeld = roundsOrdered = 0;
+        ticksWanting = roundsHeld = 0;
+        resizing.beginAnew();
     }
 
     /// While the identity key's device fails, this node's words are lost as on a bad link. It still votes.
@@ -233,21 +236,20 @@ public final class Membership implements Part {
     private void tick() {
         Current now = current;
         if (now == null) return;
+        disk.look();
         List<Attestation.Signed> received = takeUnread();
         List<Complaint> complaints = watch.look(now.roster(), loop.nanoTime());
         if (now.roster().isSeated(self)) {
             planner.tick(TICK);
             received.forEach(planner::add);
-            List<String> leaving = toReplace(now.roster(), complaints);
-            pursueSwap(now, complaints, leaving);
-            if (ticks % TICKS_PER_ROUND == 0) pursueSize(now, leaving);
+            pursueSwap(now, complaints, toReplace(now.roster(), complaints));
             if (ticks % TICKS_PER_ROUND == 0) refillAllowances(now);
             if (ticks % TICKS_PER_ROUND == 0) safeguardFunding(now);
         } else {
             report = SeatReport.CALM;
-            openOrder = null;
             answerAsStandby(now, received);
         }
+        if (ticks % TICKS_PER_ROUND == 0) pursueSize(now, complaints);
         if (ticks++ % TICKS_PER_ROUND == 0) offerFreshKey(now);
     }
 
@@ -256,30 +258,30 @@ public final class Membership implements Part {
         standstill
                 .look(now.executed(), now.state().waitedMillis(), loop.nanoTime())
                 .ifPresent(totalMillis -> {
-                    var signed = Word.Signed.by(identity, new Wait(self, now.epoch(), totalMillis), domain);
+                    var signed = voice.sign(new Wait(self, now.epoch(), totalMillis));
                     waits.add(self, signed);
-                    network.broadcast(members(now.roster()), new MembershipMessage.Waited(signed));
+                    voice.tellMembers(new MembershipMessage.Waited(signed), now.roster());
                     var longestFirst =
                             Comparator.comparingLong(Wait::totalMillis).reversed();
                     waits.enough(now.state().standstills()::isNews, longestFirst, now.state())
-                            .ifPresent(enough -> offer(new Act.Standstill(enough).toBytes(), now.roster()));
+                            .ifPresent(enough -> voice.offer(new Act.Standstill(enough).toBytes(), now.roster()));
                 });
     }
 
     private void safeguardFunding(Current now) {
         if (now.state().guardsMoneyAt(now.next().height())) return;
-        var signed = Word.Signed.by(identity, new Concern(self, now.epoch()), domain);
+        var signed = voice.sign(new Concern(self, now.epoch()));
         concerns.add(self, signed);
-        network.broadcast(members(now.roster()), new MembershipMessage.Concerned(signed));
+        voice.tellMembers(new MembershipMessage.Concerned(signed), now.roster());
         concerns.enough(_ -> true, Comparator.comparing(Concern::node), now.state())
-                .ifPresent(enough -> offer(new Act.Safeguard(enough).toBytes(), now.roster()));
+                .ifPresent(enough -> voice.offer(new Act.Safeguard(enough).toBytes(), now.roster()));
     }
 
     private void pleadFor(List<String> banks, Current now) {
         if (banks.isEmpty()) return;
-        var signed = Word.Signed.by(identity, new Plea(self, now.epoch(), dateOf(now), banks), domain);
+        var signed = voice.sign(new Plea(self, now.epoch(), voice.dateAfter(now.executed()), banks));
         pleas.add(self, signed);
-        network.broadcast(members(now.roster()), new MembershipMessage.Pleaded(signed));
+        voice.tellMembers(new MembershipMessage.Pleaded(signed), now.roster());
         var newestFirst =
                 Comparator.comparingLong((Plea plea) -> -plea.executed().height());
         for (String bank : banks) {
@@ -287,7 +289,7 @@ public final class Membership implements Part {
                             plea -> SeatRules.isFor(plea, bank, now.state().standstills(), now.next()),
                             newestFirst,
                             now.state())
-                    .ifPresent(enough -> offer(new Act.Reprieve(bank, enough).toBytes(), now.roster()));
+                    .ifPresent(enough -> voice.offer(new Act.Reprieve(bank, enough).toBytes(), now.roster()));
         }
     }
 
@@ -308,7 +310,7 @@ public final class Membership implements Part {
             return;
         }
         long step = ticksWanting++ % TICKS_PER_ROUND;
-        if (step == 0) attest(now, complaints, membersAndCandidates(now.roster()));
+        if (step == 0) attest(now, complaints, voice.membersAndCandidates(now.roster()));
         if (step != TICKS_PER_ROUND - 1) return;
         List<String> ready = planner.readyStandbys(leaving, now.state(), now.next());
         publish(new SeatReport(
@@ -322,40 +324,34 @@ public final class Membership implements Part {
         Act.OfSeats swap =
                 planner.replace(leaving, ready, now.state(), now.next()).orElse(null);
         if (swap != null && (swap.seats().leaving().size() == wanted || roundsHeld++ >= ROUNDS_TO_GATHER))
-            offer(swap.toBytes(), now.roster());
+            voice.offer(swap.toBytes(), now.roster());
         Duration overdue = TICK.multipliedBy(ticksWanting - TICKS_BEFORE_ALARM);
         pleadFor(planner.heldBack(complaints, overdue, now.state(), now.next()), now);
     }
 
-    private void pursueSize(Current now, List<String> failing) {
-        if (!now.awaitsResize()) {
-            roundsOrdered = 0;
-            openOrder = null;
+    private void pursueSize(Current now, List<Complaint> complaints) {
+        Reseating seats = resizing.round(now, complaints).orElse(null);
+        if (seats == null) return;
+        if (now.state().hasFourthRules()) {
+            resizing.consentTo(seats, now);
             return;
         }
-        if (roundsOrdered++ <= ROUNDS_TO_GATHER) return;
-        Reseating seats = planner.towardsOrderedSize(failing, now.state(), now.next());
-        planner.actFor(seats, now.state(), now.next()).ifPresent(act -> offer(act.toBytes(), now.roster()));
-        if (roundsOrdered * TICKS_PER_ROUND > TICKS_BEFORE_ALARM)
-            openOrder = SeatReport.ofOpenOrder(
-                    now.roster().committee().size(), now.state().orderedSeats(), seats);
+        attest(now, complaints, voice.membersAndCandidates(now.roster()));
+        planner.actFor(seats, now.state(), now.next()).ifPresent(act -> voice.offer(act.toBytes(), now.roster()));
     }
 
     /// Asks the standbys that are better placed whether they are ready, and complains of crowding once one stays so.
-    /// While
-    /// another size is ordered, the same attestation asks everyone.
     private void spreadSeats(Current now, boolean isComplete) {
         List<Move> wanted = isComplete && watch.isAtEase() ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
         List<Move> steady = planner.steady(wanted, now.state(), now.next());
-        boolean asksAll = now.awaitsResize() && isComplete;
-        if (wanted.isEmpty() && !asksAll) return;
+        if (wanted.isEmpty()) return;
         var complaints = steady.stream()
                 .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))
                 .toList();
         var standbys =
                 wanted.stream().map(move -> new Peer.Node(move.joining())).toList();
-        attest(now, complaints, steady.isEmpty() && !asksAll ? standbys : membersAndCandidates(now.roster()));
-        planner.plan(steady, now.state(), now.next()).ifPresent(swap -> offer(swap.toBytes(), now.roster()));
+        attest(now, complaints, steady.isEmpty() ? standbys : voice.membersAndCandidates(now.roster()));
+        planner.plan(steady, now.state(), now.next()).ifPresent(swap -> voice.offer(swap.toBytes(), now.roster()));
     }
 
     /// Those that do not vote come first, then those that may not stay.
@@ -380,7 +376,7 @@ public final class Membership implements Part {
     private void attest(Current now, List<Complaint> complaints, List<Peer.Node> audience) {
         PublicKey votingKey = keys.usable();
         if (votingKey == null) return;
-        var statement = new Attestation(self, now.epoch(), dateOf(now), votingKey, complaints);
+        var statement = new Attestation(self, now.epoch(), voice.dateAfter(now.executed()), votingKey, complaints);
         Attestation.Signed signed = statement.signedBy(identity, domain);
         planner.add(signed);
         network.broadcast(audience, new MembershipMessage.Attested(signed));
@@ -395,34 +391,8 @@ public final class Membership implements Part {
                 self, replaced, new ProvenKey(fresh, keys.provePossession(new ProvenKey.Claim(self))));
         if (run == null) run = random.nextLong();
         boolean isNotice = now.state().needsNotice(request, run, now.next());
-        var dated = new Act.DatedVotingKey.Dated(request, dateOf(now), run, isNotice);
-        offer(new Act.DatedVotingKey(dated, domain.sign(identity, dated)).toBytes(), now.roster());
-    }
-
-    /// With slow disks a block is seconds old when it is executed, and a statement that bore its time would be stale
-    /// before it could be ordered. So a node that is up to date goes by its clock, within a bound.
-    private Moment dateOf(Current now) {
-        Moment executed = now.executed();
-        if (!isCurrent.getAsBoolean()) return executed;
-        long delayMillis = Math.clamp(loop.wallMillis() - ORDERING_MILLIS - executed.timeMillis(), 0, MAX_DELAY_MILLIS);
-        return new Moment(executed.height(), executed.timeMillis() + delayMillis);
-    }
-
-    private void offer(Bytes act, Roster roster) {
-        network.broadcast(members(roster), new ConsensusMessage.OfferAct(act));
-    }
-
-    private static List<Peer.Node> members(Roster roster) {
-        return roster.committee().members().stream()
-                .map(member -> new Peer.Node(member.name()))
-                .toList();
-    }
-
-    private List<Peer.Node> membersAndCandidates(Roster roster) {
-        return roster.nodes().stream()
-                .filter(node -> !node.name().equals(self) && (roster.isSeated(node.name()) || roster.isCandidate(node)))
-                .map(Node::peer)
-                .toList();
+        var dated = new Act.DatedVotingKey.Dated(request, voice.dateAfter(now.executed()), run, isNotice);
+        voice.offer(new Act.DatedVotingKey(dated, domain.sign(identity, dated)).toBytes(), now.roster());
     }
 
     private void publish(SeatReport next) {

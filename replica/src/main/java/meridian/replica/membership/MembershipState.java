@@ -309,8 +309,9 @@ public final class MembershipState implements Writable {
         Act act = Act.fromBytes(bytes);
         if (!hasNewForms()) KnownActs.requireKnown(act, headerVersion, rules().at(draft.now.height()));
         return switch (act) {
-            case Act.OfSeats change ->
-                change.seats().keepsSize() ? SwapRules.swap(draft, change) : SizeRules.resize(draft, change);
+            case Act.Resize resize -> SizeRules.resize(draft, resize);
+            case Act.OfAttestedSeats change ->
+                change.seats().keepsSize() ? SwapRules.swap(draft, change) : SizeRules.resizeAsAttested(draft, change);
             case Act.NewVotingKey key -> SeatRules.newVotingKey(draft, key.request(), key.request(), key.signature());
             case Act.DatedVotingKey key -> SeatRules.datedVotingKey(draft, key);
             case Act.Conviction conviction -> SeatRules.convict(draft, conviction);

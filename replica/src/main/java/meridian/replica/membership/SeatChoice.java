@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Change;
@@ -14,7 +13,7 @@ import meridian.protocol.act.Moment;
 import meridian.protocol.act.Reseating;
 import meridian.protocol.roster.Roster;
 
-/// Whom an honest member would seat or release. The rules do not bind it to this.
+/// Whom an honest member would seat or release.
 final class SeatChoice {
     private final MembershipState state;
     private final Roster roster;
@@ -41,24 +40,24 @@ final class SeatChoice {
     }
 
     /// Falls short of the size if these standbys are too few.
-    Reseating growth(int size, List<String> standbys) {
+    Reseating growth(int size, List<String> standbys, Comparator<String> fittestFirst) {
         var joining = new ArrayList<String>();
         for (int seats = roster.committee().size(); seats < size; seats++) {
             var soFar = new Reseating(List.of(), joining);
-            best(standbys.stream(), soFar, new Seating(roster, soFar, size).roomiestFirst())
+            best(standbys.stream(), soFar, fittestFirst.thenComparing(new Seating(roster, soFar, size).roomiestFirst()))
                     .ifPresent(joining::add);
         }
         return new Reseating(List.of(), joining);
     }
 
-    /// Those that are of no use go first, then those in the fullest places, and among equals the last seat.
-    Reseating shrinkage(int size, Predicate<String> isOfUse) {
+    /// The least fit go first, then those in the fullest places, and among equals the last seat.
+    Reseating shrinkage(int size, Comparator<String> fittestFirst) {
         var leaving = new ArrayList<String>();
         for (int seats = roster.committee().size(); seats > size; seats--) {
             var soFar = new Reseating(leaving, List.of());
-            var worstFirst = Comparator.<String, Boolean>comparing(isOfUse::test)
-                    .thenComparing(
-                            new Seating(roster, soFar, size).roomiestFirst().reversed());
+            var worstFirst = fittestFirst
+                    .thenComparing(new Seating(roster, soFar, size).roomiestFirst())
+                    .reversed();
             leaving.add(Collections.min(soFar.appliedTo(roster.committee()).reversed(), worstFirst));
         }
         return new Reseating(leaving, List.of());

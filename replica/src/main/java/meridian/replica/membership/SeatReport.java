@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import meridian.protocol.act.Complaint;
-import meridian.protocol.act.Reseating;
 import org.jspecify.annotations.Nullable;
 
 /// How the committee looks from one member, for whoever is on call.
@@ -29,14 +28,6 @@ public record SeatReport(
 
     SeatReport with(SortedMap<String, Long> lagMillis, @Nullable String order) {
         return new SeatReport(complaints, unfilled, readyStandbys, areEnoughAsking, lagMillis, order);
-    }
-
-    static String ofOpenOrder(int size, int ordered, Reseating possible) {
-        int ready = possible.joining().size();
-        String cause = ready < ordered - size
-                ? "that takes ready standbys of " + (ordered - size) + " banks, and there are " + ready
-                : "too few members are ready";
-        return "the committee has " + size + " seats and is to have " + ordered + ": " + cause;
     }
 
     /// What is wrong and why, if a seat should have changed hands and has not.

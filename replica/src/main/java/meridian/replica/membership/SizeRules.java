@@ -4,8 +4,12 @@ import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
 import meridian.protocol.act.Act;
+import meridian.protocol.act.Attestation;
+import meridian.protocol.act.Consent;
 import meridian.protocol.act.Enactment;
+import meridian.protocol.act.Moment;
 import meridian.protocol.act.Reseating;
+import meridian.protocol.act.Word;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +53,35 @@ final class SizeRules {
         if (mark != null) draft.allowances = draft.allowances.without(mark);
     }
 
-    /// Fills or frees exactly the seats that were ordered, if the change is [Attested]. It never does both, since that
-    /// would replace a member of whom nobody complains. No bank is charged for the epoch.
-    static Enactment.Deed resize(Draft draft, Act.OfSeats act) {
-        Reseating seats = act.seats();
+    /// Of f+1 members that signed these very seats one is honest, and has chosen them by a [Muster].
+    static Enactment.Deed resize(Draft draft, Act.Resize act) {
+        require(draft.hasVersion4(), "that needs version 4 of the rules");
+        require(!act.seats().isEmpty(), "it changes no seat");
+        return carryOut(draft, act.seats(), () -> {
+            require(
+                    act.consents().stream()
+                            .allMatch(signed -> isFor(signed.statement(), act.seats(), draft.standstills(), draft.now)),
+                    "a consent is stale, or for other seats");
+            Word.requireEnough(act.consents(), draft.roster, draft.domain);
+        });
+    }
+
+    static boolean isFor(Consent consent, Reseating seats, Standstills standstills, Moment now) {
+        return consent.seats().equals(seats.hash())
+                && standstills.ageTicks(consent.executed(), now) <= Attestation.FRESH_TICKS;
+    }
+
+    /// The rule of version 3. An attestation fits any act, so whoever offers this one chooses the seats.
+    static Enactment.Deed resizeAsAttested(Draft draft, Act.OfAttestedSeats act) {
+        require(!draft.hasVersion4(), "a change of size needs the consent of f+1 members");
+        return carryOut(draft, act.seats(), () -> {
+            var _ = Attested.by(draft, act, _ -> {});
+        });
+    }
+
+    /// Fills or frees exactly the seats that were ordered. It never does both, since that would replace a member of
+    /// whom nobody complains. No bank is charged for the epoch.
+    private static Enactment.Deed carryOut(Draft draft, Reseating seats, Runnable requireSupport) {
         List<Node> joining = Attested.newcomers(draft.roster, seats);
         require(seats.leaving().isEmpty() || joining.isEmpty(), "a change of size makes no swap");
         int size = seats.appliedTo(draft.roster.committee()).size();
@@ -62,7 +91,7 @@ final class SizeRules {
                     !draft.epochAllowance().holdsBack(draft.roster.bank(node.bank())),
                     "the bank of " + node.name() + " has ended too many epochs to take a seat");
         }
-        var _ = Attested.by(draft, act, _ -> {});
+        requireSupport.run();
         draft.reseat(seats.leaving(), joining);
         callOff(draft);
         return new Enactment.Resized(size, seats);

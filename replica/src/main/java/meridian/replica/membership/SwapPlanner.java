@@ -171,27 +171,6 @@ final class SwapPlanner {
                 .count();
     }
 
-    /// As much of the way to the ordered size as those who are ready allow.
-    ///
-    /// @param failing the members that this one would replace
-    Reseating towardsOrderedSize(List<String> failing, MembershipState state, Moment now) {
-        Roster roster = state.roster();
-        List<String> ready = latest.keySet().stream()
-                .filter(node -> validAttestationOf(node, state, now).isPresent())
-                .toList();
-        var choice = new SeatChoice(state, now);
-        if (state.orderedSeats() < roster.committee().size())
-            return choice.shrinkage(
-                    state.orderedSeats(), member -> ready.contains(member) && !failing.contains(member));
-        List<String> standbys = ready.stream()
-                .map(roster::requireNode)
-                .filter(node ->
-                        roster.isCandidate(node) && !state.epochAllowance(now).holdsBack(roster.bank(node.bank())))
-                .map(Node::name)
-                .toList();
-        return choice.growth(state.orderedSeats(), standbys);
-    }
-
     /// Nothing if the rules would refuse it now. Liars can pad their attestations, so the members' longest are left out
     /// until the act fits in a block.
     Optional<Act.OfSeats> actFor(Reseating seats, MembershipState state, Moment now) {

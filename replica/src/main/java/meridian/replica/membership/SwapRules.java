@@ -30,7 +30,7 @@ final class SwapRules {
     /// A standby of a bank with no seat takes one if (1) the change is [Attested], and (2) the leaving member may no
     /// longer hold a seat, or enough of those who stay complain of it. Each of several swaps is judged, charged and
     /// listed as if it were alone.
-    static Enactment.Deed swap(Draft draft, Act.OfSeats act) {
+    static Enactment.Deed swap(Draft draft, Act.OfAttestedSeats act) {
         Roster roster = draft.roster;
         List<Node> joining = Attested.newcomers(roster, act.seats());
         List<Move> moves = Move.listOf(act.seats());

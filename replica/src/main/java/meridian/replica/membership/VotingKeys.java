@@ -15,6 +15,12 @@ public interface VotingKeys {
     @Nullable
     PublicKey awaitingOrder();
 
+    /// Runs the task, on any thread, once the signing record has been synced anew.
+    void afterSync(Runnable task);
+
+    /// How long the signing record's syncs take. Zero unless this node votes.
+    long syncNanos();
+
     /// Signs with the fresh key.
     Signature provePossession(Signable claim);
 }

@@ -289,6 +289,11 @@ public final class Ordering implements Part {
         return report;
     }
 
+    /// See [Journal#afterAnySync].
+    public void afterSync(Runnable task) {
+        journal.afterAnySync(task);
+    }
+
     /// Signs a claim with the newest voting key that a report has named.
     public Signature provePossession(Signable claim) {
         return Objects.requireNonNull(keyHolder, "no key has been reported").provePossession(claim);

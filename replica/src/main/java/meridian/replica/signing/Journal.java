@@ -196,6 +196,14 @@ public final class Journal implements Records {
         });
     }
 
+    /// Runs the task on the journal's loop after a sync that has yet to begin. That is one for a vote, if any waits.
+    public void afterAnySync(Runnable task) {
+        onDisk(() -> {
+            if (record != null && waiting.isEmpty()) record.sync(record.marks());
+            loop.post(task);
+        });
+    }
+
     /// Runs the task on the journal's loop after those of every [#afterSync] so far, with no sync of its own.
     void afterPendingSync(Runnable task) {
         loop.post(() -> {

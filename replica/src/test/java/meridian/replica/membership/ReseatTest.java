@@ -8,12 +8,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Complaint;
+import meridian.protocol.act.Consent;
 import meridian.protocol.act.Reseating;
+import meridian.protocol.act.Word;
 import meridian.protocol.committee.Member;
 import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Role;
@@ -62,12 +65,35 @@ class ReseatTest {
     }
 
     @Test
-    void theCommitteeGrowsOnlyAsOrderedAndWhenReady() {
+    void theSizeChangesOnlyAsOrderedAndToSeatsThatMoreThanFMembersHaveSigned() {
+        var seats = new Reseating(NONE, nodes(8, 10));
+        ledger.assertRefused("not ordered 10", resize(seats, nodes(1, 3)));
+        order(10);
+
+        ledger.assertRefused("consent of f+1", reseat(NONE, nodes(8, 10), nodes(1, 10)));
+        ledger.assertRefused("f+1 members", resize(seats, nodes(1, 2)));
+        ledger.assertRefused("f+1 members", resize(seats, List.of("node-1", "node-2", "node-2")));
+        ledger.assertRefused("stale or forged", resize(seats, nodes(6, 8)));
+        ledger.assertRefused("makes no swap", resize(new Reseating(nodes(1, 1), nodes(8, 11)), nodes(2, 4)));
+        Act.Resize signed = resize(seats, nodes(1, 3));
+        ledger.assertRefused("other seats", new Act.Resize(new Reseating(NONE, nodes(9, 11)), signed.consents()));
+        ledger.pass(Duration.ofSeconds(5));
+        ledger.assertRefused("stale", signed);
+
+        ledger.enact(resize(seats, nodes(1, 3)));
+        assertEquals(nodes(1, 10), members());
+        ledger.assertRefused("changes no seat", resize(new Reseating(NONE, NONE), nodes(1, 4)));
+    }
+
+    @Test
+    void underVersion3TheCommitteeGrowsOnlyAsOrderedAndWhenReady() {
+        ledger.underVersion(3);
         ledger.assertRefused("not ordered 13", reseat(NONE, nodes(8, 13), nodes(1, 13)));
         ledger.assertRefused("approv", ledger.approved(new Change.Resize(13), 9));
         order(13);
 
         assertEquals(7, members().size());
+        ledger.assertRefused("needs version 4", resize(new Reseating(NONE, nodes(8, 13)), nodes(1, 3)));
         ledger.assertRefused("not ordered 10", reseat(NONE, nodes(8, 10), nodes(1, 10)));
         ledger.assertRefused("makes no swap", reseat(nodes(1, 1), nodes(8, 14), nodes(2, 14)));
         ledger.assertRefused("node-13 has not said", reseat(NONE, nodes(8, 13), nodes(1, 12)));
@@ -87,9 +113,9 @@ class ReseatTest {
         ledger.assertRefused("only 14 have a node", ledger.approved(new Change.Resize(16), 10));
         order(13);
         order(10);
-        ledger.assertRefused("not ordered 13", reseat(NONE, nodes(8, 13), nodes(1, 13)));
+        ledger.assertRefused("not ordered 13", resize(new Reseating(NONE, nodes(8, 13)), nodes(1, 3)));
         order(7);
-        ledger.assertRefused("not ordered 10", reseat(NONE, nodes(8, 10), nodes(1, 10)));
+        ledger.assertRefused("not ordered 10", resize(new Reseating(NONE, nodes(8, 10)), nodes(1, 3)));
         for (int seats : new int[] {-2, 0, 1, 8, 12, 64})
             assertThrows(MalformedException.class, () -> new Change.Resize(seats));
     }
@@ -108,10 +134,8 @@ class ReseatTest {
     @Test
     void shrinkingFreesTheSeatsOfSilentMembersFirstAndPutsNobodyOnProbation() {
         order(4);
-        var planner = plannerWith(reseat(NONE, NONE, nodes(3, 7)));
 
-        Reseating seats = planner.towardsOrderedSize(NONE, ledger.state, ledger.now);
-        ledger.enact(planner.actFor(seats, ledger.state, ledger.now).orElseThrow());
+        ledger.enact(resize(chosenAmong(nodes(3, 7)), nodes(3, 5)));
 
         assertEquals(nodes(3, 6), members());
         assertFalse(ledger.state.lostSeats(ledger.now).isOnProbation("node-7"));
@@ -135,8 +159,7 @@ class ReseatTest {
 
         assertEquals(
                 Set.of("node-10", "node-11", "node-12"),
-                Set.copyOf(planner.towardsOrderedSize(NONE, ledger.state, ledger.now)
-                        .joining()));
+                Set.copyOf(chosenAmong(nodes(1, 14)).joining()));
     }
 
     @Test
@@ -172,6 +195,22 @@ class ReseatTest {
 
     private void order(int seats) {
         ledger.enact(ledger.approved(new Change.Resize(seats), 10));
+    }
+
+    private Reseating chosenAmong(List<String> sound) {
+        var ready = new TreeMap<String, Muster.Ready>();
+        sound.forEach(node -> ready.put(node, new Muster.Ready(Set.copyOf(sound), false)));
+        return new Muster(ready, new TreeMap<>(), ledger.state, ledger.now)
+                .seats()
+                .orElseThrow();
+    }
+
+    private Act.Resize resize(Reseating seats, List<String> consenting) {
+        long epoch = ledger.roster().committee().epoch();
+        var consents = consenting.stream()
+                .map(node -> Word.Signed.by(
+                        ledger.identity(node), new Consent(node, epoch, ledger.now, seats.hash()), ledger.domain));
+        return new Act.Resize(seats, consents.toList());
     }
 
     private SwapPlanner plannerWith(Act.Reseat act) {

@@ -8,13 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Act;
-import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Concern;
+import meridian.protocol.act.Consent;
 import meridian.protocol.act.Moment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.act.ProvenKey;
@@ -277,30 +276,26 @@ public final class Workbench {
     /// to fill the new seats.
     public Handover resize(int size) {
         Committee before = ledger.roster().committee();
-        var identities = new TreeMap<String, Signer>();
-        before.members().stream().limit(size).forEach(member -> identities.put(member.name(), identityOf(member)));
         var joining = new ArrayList<String>();
-        while (identities.size() < size) {
+        while (before.size() + joining.size() < size) {
             admitBank();
             String name = "standby-" + banks.size();
             Signer identity = SCHEME.signer(BankSecrets.newSeed(random));
             var node = new NodeDescription(
                     name, Role.STANDBY, identity.key(), newVoter().key(), new Address(name, 1), Location.UNKNOWN);
             govern(new Change.AddNode(banks.getLast().name(), node));
-            identities.put(name, identity);
             joining.add(name);
         }
         govern(new Change.Resize(size));
-        var attestations = new ArrayList<Attestation.Signed>();
-        identities.forEach((name, identity) -> {
-            PublicKey key =
-                    Objects.requireNonNull(ledger.roster().requireNode(name).votingKey());
-            var ready = new Attestation(name, before.epoch(), new Moment(ledger.height(), timeMs), key, List.of());
-            attestations.add(ready.signedBy(identity, domain));
-        });
         var seats = new Reseating(
                 before.members().stream().skip(size).map(Member::name).toList(), joining);
-        return endEpochWith(new Act.Reseat(seats, attestations).toBytes());
+        var now = new Moment(ledger.height(), timeMs);
+        var consents = before.members().stream()
+                .filter(member -> genesis.roster().isSeated(member.name()))
+                .limit(before.faults() + 1)
+                .map(member -> Word.Signed.by(
+                        identityOf(member), new Consent(member.name(), before.epoch(), now, seats.hash()), domain));
+        return endEpochWith(new Act.Resize(seats, consents.toList()).toBytes());
     }
 
     /// Executes the block of a restart ceremony that seats the same nodes with new keys, as every bank approves.

@@ -6,22 +6,28 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.message.MembershipMessage.Consented;
+import meridian.protocol.message.MembershipMessage.Present;
+import meridian.protocol.message.Message;
+import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
+import meridian.replica.follower.FollowerSettings;
 import meridian.replica.membership.Membership;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Whisperer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Several seats change in one epoch, while the banks pay.
 class ResizeTest {
@@ -59,7 +65,7 @@ class ResizeTest {
         Membership member = consortium.leader().replica().membership();
         assertEquals(
                 Optional.of(
-                        "the committee has 4 seats and is to have 7: that takes ready standbys of 3 banks, and there are 2"),
+                        "the committee has 4 seats and is to have 7: that takes ready standbys of 3 banks, and there are 2 (standby-3 is not heard)"),
                 member.report().alarm());
         late.start();
         assertEquals(7, consortium.awaitNextCommittee().size());
@@ -93,20 +99,83 @@ class ResizeTest {
         assertTrue(Collections.disjoint(dark, consortium.members()));
     }
 
-    @Test
-    void fourSeatsBecomeTen() {
-        assertGoesOnWith(Simulation.withSeed(1).standbys(6).start(), 10);
+    @ParameterizedTest(name = "rules {0}")
+    @ValueSource(ints = {3, 4})
+    void fourSeatsBecomeTen(int rules) {
+        var consortium = Simulation.withSeed(1).rules(rules).standbys(6).start();
+        var newForms = new ArrayList<Message>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof Present || message instanceof Consented) newForms.add(message);
+        });
+
+        assertGoesOnWith(consortium, 10);
+
+        assertEquals(10, consortium.committee().size());
+        assertEquals(rules == 3, newForms.isEmpty(), "new kinds of message wait for the switch");
     }
 
     /// As behind firewalls that are open only towards the members.
-    @Test
-    @KnownBug("the ledger has stopped")
-    void growthSeatsNoStandbysThatCannotReachEachOther() {
-        var consortium = Simulation.withSeed(1).standbys(6).start();
+    @ParameterizedTest(name = "rules {0}")
+    @ValueSource(ints = {3, 4})
+    void growthSeatsNoStandbysThatCannotReachEachOther(int rules) {
+        var consortium = Simulation.withSeed(1).rules(rules).standbys(6).start();
         List<SimNode> standbys = consortium.nodes(Role.STANDBY);
-        consortium.network().drop(Plots.fromAnyOf(standbys).and(Plots.toAnyOf(standbys)));
+        var cut = consortium.network().drop(Plots.fromAnyOf(standbys).and(Plots.toAnyOf(standbys)));
 
         assertGoesOnWith(consortium, 10);
+
+        assertWaits(consortium, "that takes 8 who can sync and hear each other (standby-1 does not hear standby-2, ");
+        cut.end();
+        assertEquals(10, consortium.awaitNextCommittee().size());
+    }
+
+    @Test
+    void norOnesWhoseDisksHang() {
+        var consortium = Simulation.withSeed(1).standbys(3).start();
+        consortium.nodes(Role.STANDBY).forEach(standby -> standby.holdUp("journal", Duration.ofHours(1)));
+
+        assertGoesOnWith(consortium, 7);
+
+        assertWaits(consortium, "standby-1 cannot sync");
+    }
+
+    /// Ten seats bear three faults, and would have four.
+    @Test
+    void growthWaitsIfLiarsThatFallSilentWouldLeaveNoQuorum() {
+        var consortium = Simulation.withSeed(1)
+                .cores(7)
+                .standbys(3)
+                .parameter(Parameter.SILENCE_MILLIS, 60_000)
+                .start();
+        List<SimNode> lost = consortium.voters().subList(0, 2);
+        lost.forEach(Host::kill);
+
+        assertGoesOnWith(consortium, 10);
+        List<SimNode> liars = List.of(consortium.node("standby-1"), consortium.node("standby-2"));
+        assertWaits(consortium, lost.getFirst().name() + " is not heard");
+
+        lost.getFirst().start();
+        assertEquals(10, consortium.awaitNextCommittee().size());
+        liars.forEach(Host::kill);
+        Plots.assertServes(consortium);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1000})
+    void theCommitteeGrowsThoughEveryDiskIsSlow(int syncMillis) {
+        var consortium = SlowDisksTest.busy(
+                Simulation.withSeed(1).standbys(3).tuned(tuning -> tuning.with(FollowerSettings.defaults())));
+        consortium.nodes().forEach(node -> node.disk().steadySyncs(ofMillis(syncMillis)));
+
+        order(consortium, 7);
+
+        assertEquals(7, consortium.within(ofSeconds(60)).awaitNextCommittee().size());
+    }
+
+    private static void assertWaits(Consortium consortium, String cause) {
+        String alarm =
+                consortium.leader().replica().membership().report().alarm().orElse("no alarm");
+        assertTrue(alarm.contains(cause), alarm);
     }
 
     /// Orders so many seats on a ledger that works. The order may be carried out, or wait.
@@ -118,7 +187,7 @@ class ResizeTest {
         long height = consortium.height();
         boolean goesOn = consortium.runUntil(Plots.PROMISED, () -> consortium.height() > height);
 
-        ExpectedFailure.promise(() -> assertTrue(goesOn, "the ledger has stopped with " + consortium.members()));
+        assertTrue(goesOn, "the ledger has stopped with " + consortium.members());
     }
 
     static void order(Consortium consortium, int seats) {

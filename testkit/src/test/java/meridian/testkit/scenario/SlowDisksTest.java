@@ -218,7 +218,7 @@ class SlowDisksTest {
     }
 
     /// Each new segment takes several syncs, so they have their real size.
-    private static Consortium busy(Simulation plan) {
+    static Consortium busy(Simulation plan) {
         Consortium consortium = plan.banks(2)
                 .tuned(tuning -> tuning.with(
                         OrderingSettings.DEFAULT.with(tuning.ordering().timing())))

@@ -18,7 +18,8 @@ public enum Plot {
     UPGRADE,
     SEATS,
     PARTICIPANTS,
-    SWITCH;
+    SWITCH,
+    RESIZE;
 
     /// Runs a seed to its end.
     ///
@@ -55,6 +56,10 @@ public enum Plot {
             }
             case SEATS -> {
                 var run = new SeatsRun(seed);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case RESIZE -> {
+                var run = new ResizeRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case PARTICIPANTS -> {

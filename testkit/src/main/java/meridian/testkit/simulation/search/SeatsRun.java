@@ -74,7 +74,7 @@ final class SeatsRun {
         Payment first = consortium.awaitCertificate(bank.account(0).pay(bank.account(7), 1));
         traffic.start(consortium.banks(), (double) dice.scale(2, 20));
         strike();
-        long underFaults = resizes();
+        long underFaults = deeds(Enactment.Resized.class);
 
         var recovery = new Recovery(stage);
         recovery.withBareQuorum();
@@ -90,10 +90,16 @@ final class SeatsRun {
         }
         if (dice.chance(0.3)) WorstDay.strike(stage, dice);
         return new Counts(Map.of(
-                Measure.RESIZES, resizes(),
-                Measure.RESIZES_UNDER_FAULTS, underFaults,
-                Measure.EPOCHS_OF_SEVERAL_SWAPS, epochsOfSeveralSwaps(),
-                Measure.FINGERPRINT, consortium.network().fingerprint()));
+                Measure.RESIZES,
+                deeds(Enactment.Resized.class),
+                Measure.RESIZES_UNDER_FAULTS,
+                underFaults,
+                Measure.EPOCHS_OF_SEVERAL_SWAPS,
+                epochsOfSeveralSwaps(),
+                Measure.RESTART_CEREMONIES,
+                deeds(Enactment.Restarted.class),
+                Measure.FINGERPRINT,
+                consortium.network().fingerprint()));
     }
 
     private void strike() {
@@ -119,7 +125,7 @@ final class SeatsRun {
 
     private static boolean changesSeveralSeats(Bytes act) {
         try {
-            return Act.fromBytes(act) instanceof Act.Reseat;
+            return Act.fromBytes(act) instanceof Act.OfSeats change && !(change instanceof Act.Swap);
         } catch (MalformedException _) {
             return false;
         }
@@ -157,10 +163,8 @@ final class SeatsRun {
         return consortium.committee().size() == small ? large : small;
     }
 
-    private long resizes() {
-        return consortium.chain().deeds().stream()
-                .filter(Enactment.Resized.class::isInstance)
-                .count();
+    private long deeds(Class<? extends Enactment.Deed> kind) {
+        return consortium.chain().deeds().stream().filter(kind::isInstance).count();
     }
 
     private long epochsOfSeveralSwaps() {

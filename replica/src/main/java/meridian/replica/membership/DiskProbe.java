@@ -1,0 +1,72 @@
+package meridian.replica.membership;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import meridian.protocol.port.Loop;
+import meridian.replica.timing.Timing;
+
+/// Tries whether this node could store what a member must: a sync of its signing record, and the blocks that it has
+/// executed. A standby syncs no votes, so nothing else would show that before it has a seat. The disk is tried only
+/// while somebody asks. Confined to the membership loop.
+final class DiskProbe {
+    private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /// A block takes five syncs at most to reach the block log.
+    private static final long LONGEST_NANOS = 5 * Timing.HUNG_SYNC_NANOS;
+
+    private enum Stage {
+        IDLE,
+        SIGNING_RECORD,
+        BLOCK_LOG
+    }
+
+    private final Loop loop;
+    private final Consumer<Runnable> afterSync;
+    private volatile long durableHeight;
+    private Stage stage = Stage.IDLE;
+    private long beganNanos;
+    private long awaitedHeight;
+    private long syncNanos;
+    private long goodUntilNanos;
+
+    /// @param afterSync see [VotingKeys#afterSync]
+    DiskProbe(Loop loop, Consumer<Runnable> afterSync) {
+        this.loop = loop;
+        this.afterSync = afterSync;
+        this.goodUntilNanos = loop.nanoTime();
+    }
+
+    /// Any thread may call it.
+    void durable(long height) {
+        durableHeight = height;
+    }
+
+    /// Call it at every tick. A trial counts until the next should have ended.
+    void look() {
+        if (stage != Stage.BLOCK_LOG || durableHeight < awaitedHeight) return;
+        stage = Stage.IDLE;
+        long tookNanos = loop.nanoTime() - beganNanos;
+        if (tookNanos <= LONGEST_NANOS) goodUntilNanos = loop.nanoTime() + FRESH_NANOS + tookNanos;
+    }
+
+    /// Whether the disk has lately passed. This begins the next trial, so the first answer is no.
+    boolean passes(long executedHeight) {
+        if (stage == Stage.IDLE) {
+            stage = Stage.SIGNING_RECORD;
+            beganNanos = loop.nanoTime();
+            awaitedHeight = executedHeight;
+            afterSync.accept(() -> loop.post(this::synced));
+        }
+        return goodUntilNanos - loop.nanoTime() > 0;
+    }
+
+    /// How long a vote would have waited for the disk in the last trial.
+    long syncNanos() {
+        return syncNanos;
+    }
+
+    private void synced() {
+        syncNanos = loop.nanoTime() - beganNanos;
+        stage = Stage.BLOCK_LOG;
+    }
+}
