@@ -43,8 +43,9 @@ final class Resizing {
 
     /// Any thread may call it.
     void receive(String from, Message message, Roster roster) {
-        if (message instanceof Present said && roster.node(from) instanceof Node node && !node.isWatcher())
-            note(from, said);
+        if (!(message instanceof MembershipMessage)) return;
+        Node node = roster.node(from);
+        if (message instanceof Present said && node != null && !node.isWatcher()) note(from, said);
         if (message instanceof MembershipMessage.Consented(var signed)) consents.add(from, signed);
     }
 
