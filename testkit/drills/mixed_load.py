@@ -132,6 +132,8 @@ class Payer:
         self.door = 0
         self.settled: list[tuple[Call, list[Status]]] = []
         self.paid = plan.paid_file.open("w")
+        self.paid_at: dict[str, Transaction] = {}  # By message.
+        self.held: list[tuple[Transaction, str]] = []
         self.dice = random.Random(plan.bank)
 
     def run(self, orders: Connection) -> None:
@@ -150,6 +152,7 @@ class Payer:
             list(senders.map(lambda kept: self.resend(kept[0], kept[1], time.monotonic()), self.settled))
             if orders.recv():
                 list(senders.map(lambda kept: self.resend_as_a_hub(*kept), self.settled))
+        self.check_what_was_held()
         self.paid.close()
         orders.send(self.record)
 
@@ -176,7 +179,8 @@ class Payer:
     def finals(self, call: Call, due: float, first_door: int | None = None) -> tuple[Call, list[Status]] | None:
         """Sends it whole until each payment has a final status, at the other gateway after any that is left open.
 
-        A new message that the cut-over holds is stamped again, as docs/upgrading.md tells a bank to.
+        A new message that the cut-over holds is stamped again, as docs/upgrading.md tells a bank to. A new payment
+        that is held as the like of an earlier one gets both names, as docs/resends.md does.
         """
         known: dict[int, Status] = {}
         door, causes = self.door if first_door is None else first_door, Counter[str]()
@@ -196,11 +200,28 @@ class Payer:
             if first_door is None and "before_cut_over" in cause.reason:
                 call = replace(call, made=datetime.now(UTC))
                 self.count("stamped again")
+            if first_door is None:
+                call = replace(call, payments=tuple(map(self.told_apart, call.payments, answers)))
             door = (door + 1) % len(self.doors)
             if causes.total() > 1:
                 time.sleep(min(0.5, 0.01 * causes.total()))
         self.fault(f"{call.kind}{'' if first_door is None else ', resent'}: no final status in {GIVE_UP_S} s: {dict(causes)}")
         return None
+
+    def told_apart(self, payment: Transaction, status: Status) -> Transaction:
+        if not status.similar_at or status.code != "PDNG":
+            return payment
+        if payment.uetr and payment.tx_id:
+            self.fault(f"{payment} has both names, and got {status}")
+        self.count("told apart from its like")
+        self.held.append((payment, status.similar_at))
+        return replace(payment, uetr=payment.uetr or str(uuid.uuid4()), tx_id=payment.tx_id or uuid.uuid4().hex)
+
+    def check_what_was_held(self) -> None:
+        for payment, place in self.held:
+            like = self.paid_at.get(place)
+            if not like or (like.payer, like.payee, like.cents) != (payment.payer, payment.payee, payment.cents):
+                self.fault(f"{payment} was held for {like} at {place}")
 
     def settle(self, call: Call, due: float) -> None:
         if not (settled := self.finals(call, due)):
@@ -212,6 +233,8 @@ class Payer:
                     self.fault(f"{call.kind}: {payment} got {status}")
                 if status.code in PAID:
                     self.paid.write(row_of(payment, status))
+                if status.code == "ACSC":
+                    self.paid_at[status.place] = payment
             self.record.counts["calls"] += 1
             # Each call is as likely to be kept, so resends cross every step.
             if (place := self.dice.randrange(self.record.counts["calls"])) < KEPT_FOR_RESENDS // len(self.plan.banks):

@@ -1,4 +1,5 @@
 """Writes a pacs.008, and reads the pacs.002 that answers it."""
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -65,11 +66,15 @@ class Status:
     id: str  # The ledger's, without its dashes.
     place: str  # height/index, if it is certified
     reason: str
+    similar_at: str = ""  # height/index of the payment that it may be a copy of
 
 
 def statuses(report: bytes) -> list[Status]:
     def text(status: ElementTree.Element, name: str) -> str:
         return status.findtext(".//{*}" + name) or ""
 
-    return [Status(text(status, "TxSts"), text(status, "StsId"), text(status, "ClrSysRef"), text(status, "AddtlInf"))
+    def similar_at(status: ElementTree.Element) -> str:
+        return "".join(re.findall(r"has paid this amount at (\d+/\d+)", " ".join(status.itertext())))
+
+    return [Status(text(status, "TxSts"), text(status, "StsId"), text(status, "ClrSysRef"), text(status, "AddtlInf"), similar_at(status))
             for status in ElementTree.fromstring(report).iterfind(".//{*}TxInfAndSts")]

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -166,7 +168,7 @@ final class Attempt {
                 .map(ids::get)
                 .filter(each -> each.size() > 1)
                 .flatMap(List::stream)
-                .filter(id -> id.getMostSignificantBits() != SealNames.ID_HIGH)
+                .filter(id -> !SealNames.isOfAName(id))
                 .toList();
         return ledger.usedAmong(asked, LedgerCalls.ANY_HEIGHT)
                 .thenApply(used -> some.stream()
@@ -191,6 +193,28 @@ final class Attempt {
 
     /// Completes with those that a rival has overtaken.
     private CompletableFuture<List<Integer>> write(List<Integer> some, @Nullable Turn turn) {
+        Map<Integer, List<Operation>> pointers = pointersAfter(some);
+        List<Operation> all = pointers.values().stream().flatMap(List::stream).toList();
+        if (some.size() + all.size() <= Gateway.MAX_SUBMISSION) return write(some, pointers, turn);
+        // A pointer holds a copy back even before its transfer has paid.
+        return ledger.certified(all).thenCompose(_ -> write(some, Map.of(), turn));
+    }
+
+    /// By the transaction that they follow. A crowd's claim follows the last of it, since it is a rival of each.
+    private Map<Integer, List<Operation>> pointersAfter(List<Integer> some) {
+        var pointers = new TreeMap<Integer, List<Operation>>();
+        var claims = new HashSet<Operation>();
+        for (int i : some.reversed()) {
+            if (decisions[i] instanceof Decision.Rejection || resent.contains(i)) continue;
+            var own = new ArrayList<>(decider.pointersTo(decisions[i].id(), instructions.get(i)));
+            decider.claimOfCrowd(instructions.get(i)).filter(claims::add).ifPresent(own::add);
+            pointers.put(i, own);
+        }
+        return pointers;
+    }
+
+    private CompletableFuture<List<Integer>> write(
+            List<Integer> some, Map<Integer, List<Operation>> pointers, @Nullable Turn turn) {
         var rivals = new ArrayList<Rival>();
         var operations = new OperationsBuilder(decider.bank(), 2 * some.size());
         var positions = new ArrayList<Integer>(some.size());
@@ -205,10 +229,7 @@ final class Attempt {
             salts.add(seal.salt());
             positions.add(operations.count());
             operations.addSealed(write.operation(seal, decider.payers()));
-            if (!(write instanceof Decision.Rejection) && !resent.contains(i))
-                decider.pointersTo(write.id(), instructions.get(i)).stream()
-                        .limit(Gateway.MAX_SUBMISSION / some.size() - 1)
-                        .forEach(operations::add);
+            pointers.getOrDefault(i, List.of()).forEach(operations::add);
         }
         return ledger.submit(operations.packed(), rivals, turn).thenApply(all -> {
             List<Answer> answers = positions.stream().map(all::get).toList();

@@ -4,9 +4,11 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,6 +18,7 @@ import meridian.gateway.iso.Kinship.Kin;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.SealNames;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether a bank pays a transaction, rejects it, repeats an answer or waits. It asks nobody and changes
@@ -65,11 +68,22 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         for (Stored each : underOwnIds) answers.add(answerFrom(each, sent, Likeness.judge(sent, each, keys)));
         var kinship = new Kinship(sent, payers);
         Stored similar = null;
-        for (Kin kin : Stream.concat(kinship.inIndex().stream(), kinship.inFeed().stream())
+        var weighed = new HashSet<>(underOwnIds.stream().map(Stored::id).toList());
+        for (Kin kin : Stream.concat(kinship.inIndex().stream(), kinship.inFeed(ageOf(identity)).stream())
+                .sorted(Comparator.comparing(each -> !each.isSure()))
                 .toList()) {
-            Stored paid = stored.get(followed(kin.id(), stored));
-            if (paid == null || !hasPaidAsMuch(paid, sent) || paid.timeMs() < kin.sinceMs()) continue;
-            if (underOwnIds.stream().anyMatch(each -> each.id().equals(paid.id()))) continue;
+            UUID holder = followed(kin.id(), stored);
+            if (kinship.isItsCrowd(holder)) continue;
+            Stored paid = stored.get(holder);
+            if (paid == null || !hasPaidAsMuch(paid, sent)) {
+                // A pointer keeps a name though its transfer has not paid, and so hides any later one that has.
+                boolean mayHideOne = !holder.equals(kin.id())
+                        && SealNames.isOfAName(kin.id())
+                        && ownIdsOf(sent).noneMatch(holder::equals);
+                if (mayHideOne) answers.add(held(own, sent));
+                continue;
+            }
+            if (paid.timeMs() < kin.sinceMs() || !weighed.add(paid.id())) continue;
             answers.add(besideKin(own, kin.isSure() && !isOld(paid), sent, Likeness.judge(sent, paid, keys)));
             if (similar == null) similar = paid;
         }
@@ -106,9 +120,15 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return new Kinship(sent, payers).pointersTo(id);
     }
 
+    /// What goes there once for its whole crowd: see [Crowds].
+    public Optional<Operation> claimOfCrowd(Instruction sent) {
+        return new Kinship(sent, payers).claimOfItsCrowd();
+    }
+
     /// Under which [EarlierPayments] may have it.
     List<UUID> earlierKeysOf(Instruction sent) {
-        return new Kinship(sent, payers).inFeed().stream().map(Kin::id).toList();
+        return new Kinship(sent, payers)
+                .inFeed(ageOf(sent.identity())).stream().map(Kin::id).toList();
     }
 
     /// Under which any release has settled this very text.
@@ -220,13 +240,16 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         Answer answer = judged.answer();
         if (answer.isApplied() && !judged.salt().isEmpty()) return judged;
         if (answer.status() == Status.PENDING) return Settlement.uncertified(own, Status.PENDING, answer.reason());
-        Obstacle why = whyOnlyLooks(sent);
         // With another header, a flagged one would not look as far back.
         boolean isInDoubt = !isSure || sent.identity().isFlagged() || answer.status() != Status.CONFLICT;
-        if (why == null && isInDoubt) why = Obstacle.POSSIBLE_DUPLICATE;
-        return why == null
-                ? Settlement.uncertified(own, Status.CONFLICT, answer.reason())
-                : Settlement.uncertified(own, Status.INVALID, why.label());
+        return isInDoubt || whyOnlyLooks(sent) != null
+                ? held(own, sent)
+                : Settlement.uncertified(own, Status.CONFLICT, answer.reason());
+    }
+
+    private Settlement held(UUID own, Instruction sent) {
+        Obstacle why = Objects.requireNonNullElse(whyOnlyLooks(sent), Obstacle.POSSIBLE_DUPLICATE);
+        return Settlement.uncertified(own, Status.INVALID, why.label());
     }
 
     /// A payment comes first, then its own rejection, then a doubt, and last what is another's. If an earlier release

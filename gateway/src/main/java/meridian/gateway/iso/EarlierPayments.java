@@ -1,6 +1,7 @@
 package meridian.gateway.iso;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -23,34 +24,36 @@ public interface EarlierPayments {
     /// Likewise for one that a verdict named, which need not be the message's.
     long ACCEPTED_ACCOUNT = -2;
 
-    /// What gave the id of a payment whose seal has no name.
-    enum Nameless {
+    /// What gave the id of a payment that an earlier release made.
+    enum Origin {
         /// Its message, before version 3 of the rules.
         FORMER_ID,
         UETR,
-        PRESENT_ID
+        PRESENT_ID,
+        UETR_AND_TX_ID
     }
 
     /// For those of these keys that any payment has, the id of the last, at the newest height. It fails as a gateway's
     /// read does.
     CompletableFuture<Map<UUID, UUID>> under(List<UUID> keys, Duration timeout);
 
-    /// A payment is kept under its seal's name or, with none, under its accounts and amount.
+    /// A payment is kept under its seal's name and, unless it has left all its names, under its accounts and amount.
     static List<UUID> keysOf(FeedEntry entry, Genesis genesis) {
         Reference seal = entry.reference();
         if (entry.payee() || entry.event() != FeedEntry.Event.TRANSFER || seal.isLongSeal()) return List.of();
         if (FourthRules.holdUnder(genesis.rulesVersion())) return List.of();
+        var keys = new ArrayList<UUID>();
         OptionalLong name = Seal.shortNameIn(seal);
-        if (name.isPresent()) return List.of(SealNames.idOf(name.getAsLong(), entry.amount()));
-        Nameless kind = !Ids.mayBeDerived(entry.id())
-                ? Nameless.UETR
-                : entry.timeMs() == FeedEntry.NO_TIME ? Nameless.FORMER_ID : Nameless.PRESENT_ID;
-        boolean mayBeOfFirstRelease = kind == Nameless.FORMER_ID && seal.isEmpty() && genesis.rulesVersion() == 1;
-        if (Seal.keyIdOf(seal).isEmpty() && !mayBeOfFirstRelease) return List.of();
+        name.ifPresent(first -> keys.add(SealNames.idOf(first, entry.amount())));
+        Origin kind = !Ids.mayBeDerived(entry.id())
+                ? name.isPresent() ? Origin.UETR_AND_TX_ID : Origin.UETR
+                : entry.timeMs() == FeedEntry.NO_TIME ? Origin.FORMER_ID : Origin.PRESENT_ID;
+        boolean mayBeOfFirstRelease = kind == Origin.FORMER_ID && seal.isEmpty() && genesis.rulesVersion() == 1;
+        if (!Seal.mayBeOfEarlierRelease(seal) && !mayBeOfFirstRelease) return keys;
         AccountId to = entry.counterparty();
-        return LongStream.of(to.number(), ANY_ACCOUNT, ACCEPTED_ACCOUNT)
+        LongStream.of(to.number(), ANY_ACCOUNT, ACCEPTED_ACCOUNT)
                 .filter(number -> number != ACCEPTED_ACCOUNT || Seal.isAccepted(seal))
-                .mapToObj(number -> Ids.ofLookalike(kind, entry.account(), to.bank(), number, entry.amount()))
-                .toList();
+                .forEach(number -> keys.add(Ids.ofLookalike(kind, entry.account(), to.bank(), number, entry.amount())));
+        return keys;
     }
 }

@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -41,6 +42,15 @@ public record Identity(
     static final int DAYS_OF_A_DUPLICATE = 5;
 
     private static final int PLACE_OF_A_RETURN = -1;
+
+    /// Of an agent's identifiers, the best first. Seals hold these positions, so they never change.
+    enum AgentKind {
+        HEAD_OFFICE,
+        BRANCH,
+        MEMBER_ID,
+        OTHER_ID,
+        BANK_NAME
+    }
 
     /// A return's id stands as its UETR, its payment as its `EndToEndId`, and its `RtrId` as its `TxId`.
     static Identity ofReturn(UUID id, @Nullable UUID payment, String returnId, String messageId, Agent bank) {
@@ -180,6 +190,17 @@ public record Identity(
     static String nameIn(String text) {
         String written = Content.normalised(text);
         return written.equals(NOT_PROVIDED) ? "" : written;
+    }
+
+    /// That of the best identifier of the debtor's agent, or null if it has none.
+    @Nullable
+    AgentKind agentKind(Roster founders) {
+        String bic = debtorAgent.bic();
+        if (!bic.isEmpty()) return bic.equals(Identifiers.headOffice(bic)) ? AgentKind.HEAD_OFFICE : AgentKind.BRANCH;
+        Predicate<String> isItsOwn = id -> !nameIn(id).isEmpty() && new Agent("", id, "").bankFixedBy(founders) == null;
+        if (isItsOwn.test(debtorAgent.memberId())) return AgentKind.MEMBER_ID;
+        if (isItsOwn.test(debtorAgent.otherId())) return AgentKind.OTHER_ID;
+        return debtorAgent.isEmpty() ? null : AgentKind.BANK_NAME;
     }
 
     /// One for each identifier of the debtor's agent, the BIC first. A founder has one name however it is spelled. The

@@ -39,7 +39,7 @@ final class Ids {
     /// A key of [EarlierPayments].
     ///
     /// @param to the number of the payee's account, or what stands for it there
-    static UUID ofLookalike(EarlierPayments.Nameless kind, AccountId from, int payee, long to, long amount) {
+    static UUID ofLookalike(EarlierPayments.Origin kind, AccountId from, int payee, long to, long amount) {
         return derived(Sha256.of(
                 "pacs.008-lookalike/1",
                 out -> out.u8(kind.ordinal()).i64(from.key()).i64(payee).i64(to).i64(amount)));

@@ -52,9 +52,9 @@ public record Instruction(
 
     /// Whether another transaction of its message has the same derived id.
     ///
-    /// @param unlike see [Kinship#unlikeIn]
-    public record Twins(boolean byId, boolean byTidyId, int unlike) {
-        public static final Twins NONE = new Twins(false, false, 0);
+    /// @param crowd the number of its own among the [Crowds], if it is in one
+    public record Twins(boolean byId, boolean byTidyId, long crowd) {
+        public static final Twins NONE = new Twins(false, false, Crowds.NONE);
     }
 
     /// All that a seal of this transaction may bind.

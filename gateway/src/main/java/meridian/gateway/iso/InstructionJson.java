@@ -50,7 +50,7 @@ public final class InstructionJson {
                             "duplicate",
                             "twin",
                             "former_twin",
-                            "unlike",
+                            "crowd",
                             "content",
                             "former_content",
                             "other_contents",
@@ -150,8 +150,8 @@ public final class InstructionJson {
         write(json, instruction.identity());
         if (instruction.twins().byId()) json.writeBooleanProperty("twin", true);
         if (instruction.twins().byTidyId()) json.writeBooleanProperty("former_twin", true);
-        if (instruction.twins().unlike() > 0)
-            json.writeNumberProperty("unlike", instruction.twins().unlike());
+        if (instruction.twins().crowd() > 0)
+            json.writeNumberProperty("crowd", instruction.twins().crowd());
         json.writeStringProperty("content", instruction.content().toString());
         if (!instruction.formerContent().equals(instruction.content()))
             json.writeStringProperty(
@@ -219,11 +219,10 @@ public final class InstructionJson {
         boolean isWhole = obstacle == null;
         AccountId from = isWhole || fields.has("from") ? words.ownAccount(fields.text("from")) : null;
         AccountId to = isWhole || fields.has("to") ? words.account(fields.text("to")) : null;
-        long unlike = fields.has("unlike") ? fields.number("unlike") : 0;
-        if (unlike > 0xFF) throw new Invalid("wrong_type", "'unlike' is at most 255");
+        long crowd = fields.has("crowd") ? fields.number("crowd") : 0;
         return new Instruction(
                 identity(fields),
-                new Instruction.Twins(fields.flag("twin"), fields.flag("former_twin"), (int) unlike),
+                new Instruction.Twins(fields.flag("twin"), fields.flag("former_twin"), crowd),
                 content(fields.text("content")),
                 content(fields.text(fields.has("former_content") ? "former_content" : "content")),
                 variants(fields),

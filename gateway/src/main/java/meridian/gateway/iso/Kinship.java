@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.gateway.iso.EarlierPayments.Nameless;
-import meridian.gateway.iso.Message.Transaction;
+import meridian.gateway.iso.EarlierPayments.Origin;
+import meridian.gateway.iso.Identity.AgentKind;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.AccountId;
@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The rule for copies: **two transactions of one amount are one payment if they agree in the best name that both
 /// have.** The best is the UETR. Next is the `TxId` with its day and the debtor's agent, and last the `MsgId` with its
-/// day, the `EndToEndId` and the `InstrId`. An agent is compared likewise, by the best identifier that both give.
-/// An agent or an `InstrId` that either lacks is no disagreement.
+/// day, the `EndToEndId` and the `InstrId`. An agent or an `InstrId` that either lacks is no disagreement. Nor are
+/// two agents of one debtor's account whose best identifiers are of different kinds.
 ///
 /// Only a transaction's own best name gives its id. So its transfer's seal carries the others, the bank's index of ids
 /// takes them from there, and a copy looks under every name that its original may have left.
@@ -37,31 +37,8 @@ final class Kinship {
 
     private static final String FLAGGED = "\n\nflagged";
 
-    /// Which names a transaction has, beside that of its message. Seals hold these positions, so they never change.
-    private enum Naming {
-        BOTH(true, true),
-        UETR(true, false),
-        TX_ID(false, true),
-        NEITHER(false, false);
-
-        final boolean hasUetr;
-        final boolean hasTxId;
-
-        Naming(boolean hasUetr, boolean hasTxId) {
-            this.hasUetr = hasUetr;
-            this.hasTxId = hasTxId;
-        }
-
-        static Naming of(Identity identity) {
-            boolean hasUetr = identity.hasUetr() && !identity.isReturn();
-            if (identity.transactionId().isEmpty()) return hasUetr ? UETR : NEITHER;
-            return hasUetr ? BOTH : TX_ID;
-        }
-
-        int bitWith(String instructionId) {
-            return 1 << (2 * ordinal() + (instructionId.isEmpty() ? 1 : 0));
-        }
-    }
+    /// Likewise for the one of the [Crowds] that has a message's name.
+    private static final String CROWD = "\n\ncrowd";
 
     /// An id under which the bank may have paid this payment.
     ///
@@ -120,31 +97,13 @@ final class Kinship {
     private final Instruction sent;
     private final Identity identity;
     private final Payers payers;
+    private final @Nullable AgentKind agentKind;
 
     Kinship(Instruction sent, Payers payers) {
         this.sent = sent;
         this.payers = payers;
         identity = sent.identity();
-    }
-
-    /// Two transactions of one message are two payments, though they share its name. So this gives for each a bit for
-    /// every other set of identifiers that one with its amount has there, and that agrees in that name.
-    static ToIntFunction<Transaction> unlikeIn(Message message) {
-        if (message.transactions().size() == 1) return _ -> 0;
-        Function<Transaction, String> name =
-                each -> each.identity().endToEndId() + "\n" + each.amount().stripTrailingZeros() + "\n";
-        ToIntFunction<Transaction> bit =
-                each -> Naming.of(each.identity()).bitWith(each.identity().instructionId());
-        var bits = new HashMap<String, Integer>();
-        for (Transaction each : message.transactions()) {
-            for (String qualifier : List.of(each.identity().instructionId(), LESSER))
-                bits.merge(name.apply(each) + qualifier, bit.applyAsInt(each), (a, b) -> a | b);
-        }
-        return each -> {
-            String instructionId = each.identity().instructionId();
-            int agreeing = bits.getOrDefault(name.apply(each) + (instructionId.isEmpty() ? LESSER : instructionId), 0);
-            return (agreeing | bits.getOrDefault(name.apply(each), 0)) & ~bit.applyAsInt(each);
-        };
+        agentKind = identity.agentKind(payers.genesis().roster());
     }
 
     /// What its transfer's seal is to carry. A return's short one has none, which is how its payee knows it.
@@ -153,21 +112,51 @@ final class Kinship {
         List<Long> carried = left().stream()
                 .limit(isLong ? SealNames.MOST : identity.isReturn() ? 0 : 1)
                 .toList();
-        return new Seal.Names(carried, Naming.of(identity) == Naming.BOTH, isLong);
+        return new Seal.Names(
+                carried,
+                Naming.of(identity) == Naming.BOTH,
+                isLong,
+                !isLong && !identity.identifiers().isEmpty());
     }
 
-    /// The ids of all its names.
+    /// The ids that paying it uses, beside its own.
     List<UUID> idsLeft() {
-        return left().stream().map(name -> SealNames.idOf(name, sent.amount())).toList();
+        return Stream.concat(left().stream().map(this::idOf), claimOfItsCrowd().map(Operation::id).stream())
+                .toList();
     }
 
     /// They go with its transfer under this id, for the names that a short seal has no room for.
     List<Operation> pointersTo(UUID id) {
         if (payers.hasLongSeals()) return List.of();
-        return idsLeft().stream()
+        return left().stream()
                 .skip(names().all().size())
-                .map(name -> Stored.pointer(name, id))
+                .map(name -> Stored.pointer(idOf(name), id))
                 .toList();
+    }
+
+    /// Goes with the transfers of a crowd, and takes their message's name for that crowd alone.
+    Optional<Operation> claimOfItsCrowd() {
+        return isInACrowd()
+                ? Optional.of(Stored.pointer(
+                        idOfCrowdOn(identity.dayOfNames()), idOf(sent.twins().crowd())))
+                : Optional.empty();
+    }
+
+    /// Whether a pointer to this id leads to its neighbours, and so to no original.
+    boolean isItsCrowd(UUID target) {
+        return isInACrowd() && target.equals(idOf(sent.twins().crowd()));
+    }
+
+    private boolean isInACrowd() {
+        return sent.twins().crowd() != Crowds.NONE && !identity.identifiers().isEmpty();
+    }
+
+    private UUID idOfCrowdOn(String day) {
+        return idOf(byMessage().name(Naming.BOTH, CROWD, day));
+    }
+
+    private UUID idOf(long name) {
+        return SealNames.idOf(name, sent.amount());
     }
 
     private List<Long> left() {
@@ -176,7 +165,14 @@ final class Kinship {
         String day = identity.dayOfNames();
         List<Stem> stems = own.hasTxId ? List.of(byTxId(), byMessage()) : List.of(byMessage());
         var all = new ArrayList<Long>();
-        for (Stem stem : stems) stem.left().forEach(qualifier -> all.add(stem.name(own, qualifier, day)));
+        if (own.hasTxId) {
+            Stem stem = stems.getFirst();
+            Stream.concat(stem.left().stream(), debtorAs(kind -> kind == agentKind))
+                    .forEach(qualifier -> all.add(stem.name(own, qualifier, day)));
+        }
+        Stem byMessage = stems.getLast();
+        if (isInACrowd()) all.add(sent.twins().crowd());
+        else byMessage.left().forEach(qualifier -> all.add(byMessage.name(own, qualifier, day)));
         for (Stem stem : day.isEmpty() ? List.<Stem>of() : stems) {
             if (identity.isFlagged()) all.add(stem.name(own, FLAGGED, day));
             if (identity.date().isEmpty()) all.add(stem.name(own, UNDATED, day));
@@ -195,20 +191,25 @@ final class Kinship {
     }
 
     /// Where [EarlierPayments] may have it. Empty if it is dated after all that earlier releases can have paid.
-    List<Kin> inFeed() {
+    List<Kin> inFeed(Age age) {
         if (identity.identifiers().isEmpty()
                 || identity.isReturn()
                 || !mayBePaidBy(payers.view().fourth())) return List.of();
         Naming own = Naming.of(identity);
         var all = new ArrayList<Kin>();
+        long sinceMs = identity.earliestPaymentMs();
+        // With a TxId and its agent it is written as any new payment is, so only its stamp can show that it is old.
+        long ifOldMs = own.hasTxId && agentKind != null && !identity.isFlagged()
+                ? age.hasStamp() ? Math.max(sinceMs, age.earliestMs()) : Long.MAX_VALUE
+                : sinceMs;
         if (!own.hasUetr) {
             all.addAll(byName());
-            addLookalike(all, Nameless.UETR);
-            if (own.hasTxId && byTxId().stated().isEmpty()) addLookalike(all, Nameless.PRESENT_ID);
+            addLookalike(all, Origin.UETR, sinceMs);
+            addLookalike(all, Origin.UETR_AND_TX_ID, ifOldMs);
         }
-        boolean mayBeRespaced = !own.hasUetr && payers.genesis().admitsEarlierReleases();
-        if ((own.hasTxId || mayBeRespaced) && mayBePaidBy(payers.view().cutOver()))
-            addLookalike(all, Nameless.FORMER_ID);
+        if (own != Naming.BOTH || agentKind == null || identity.isFlagged())
+            addLookalike(all, Origin.PRESENT_ID, ifOldMs);
+        if (mayBePaidBy(payers.view().cutOver())) addLookalike(all, Origin.FORMER_ID, sinceMs);
         return all;
     }
 
@@ -222,15 +223,24 @@ final class Kinship {
             if (own.hasUetr && other.hasUetr) continue;
             boolean isByTxId = own.hasTxId && other.hasTxId;
             Stem best = isByTxId ? byTxId : byMessage;
-            for (String qualifier : best.sought()) {
-                if (!isByTxId && isInItsMessage(other, qualifier)) continue;
-                for (String day : days)
-                    all.add(new Kin(SealNames.idOf(best.name(other, qualifier, day), sent.amount()), other == own));
+            for (String day : days) {
+                for (String qualifier : best.sought())
+                    all.add(new Kin(idOf(best.name(other, qualifier, day)), other == own));
+                debtorAs(kind -> isByTxId && kind != agentKind)
+                        .forEach(qualifier -> all.add(new Kin(idOf(best.name(other, qualifier, day)), false)));
             }
             if (!identity.date().isEmpty()) addLoose(all, best, other, UNDATED, IntStream.of(-1, 1));
             addLoose(all, best, other, FLAGGED, IntStream.rangeClosed(1, Identity.DAYS_OF_A_DUPLICATE));
         }
+        if (!identity.isReturn()) days.forEach(day -> all.add(new Kin(idOfCrowdOn(day), false)));
         return all;
+    }
+
+    /// In place of its agent: its debtor's account, at an agent that is given by one of these kinds of identifier.
+    private Stream<String> debtorAs(Predicate<AgentKind> kinds) {
+        AccountId from = sent.from();
+        if (from == null || agentKind == null || identity.isReturn()) return Stream.of();
+        return Stream.of(AgentKind.values()).filter(kinds).map(kind -> "\n\n" + kind.ordinal() + " " + from.number());
     }
 
     private void addLoose(List<Kin> all, Stem stem, Naming other, String mark, IntStream daysLater) {
@@ -239,7 +249,7 @@ final class Kinship {
         daysLater
                 .mapToObj(own::plusDays)
                 .filter(day -> !day.isAfter(payers.view().lastDay()))
-                .map(day -> SealNames.idOf(stem.name(other, mark, day.toString()), sent.amount()))
+                .map(day -> idOf(stem.name(other, mark, day.toString())))
                 .forEach(id -> all.add(new Kin(id, false)));
     }
 
@@ -260,25 +270,21 @@ final class Kinship {
                 for (UUID id : identity.tidyIdsWith(instructionId, identity.transactionId()))
                     all.add(new Kin(id, false));
             }
-            if (isInItsMessage(Naming.NEITHER, instructionId)) continue;
+            if (isInACrowd()) continue;
             for (UUID id : identity.tidyIdsWith(instructionId, ""))
                 all.add(new Kin(id, own == Naming.NEITHER, sinceMs));
         }
     }
 
-    private boolean isInItsMessage(Naming naming, String instructionId) {
-        return (sent.twins().unlike() & naming.bitWith(instructionId)) != 0;
-    }
-
-    /// An earlier release left no name of some payments, so one between the same accounts may be this one.
-    private void addLookalike(List<Kin> all, Nameless kind) {
+    /// An earlier release left at most one name, so its payment between the same accounts may be this one.
+    private void addLookalike(List<Kin> all, Origin kind, long sinceMs) {
         if (sent.from() == null) return;
         AccountId to = sent.to();
         for (long number : to == null
                 ? List.of(EarlierPayments.ANY_ACCOUNT)
                 : List.of(to.number(), EarlierPayments.ACCEPTED_ACCOUNT)) {
             UUID id = Ids.ofLookalike(kind, sent.from(), sent.payeeBank(), number, sent.amount());
-            all.add(new Kin(id, false, identity.earliestPaymentMs()));
+            all.add(new Kin(id, false, sinceMs));
         }
     }
 

@@ -35,6 +35,9 @@ public record Seal(Reference reference, String salt, int mask) {
     private static final byte NAMED = SealNames.NAMED;
     private static final byte NAMED_AND_ACCEPTED = SealNames.NAMED_AND_ACCEPTED;
     private static final int LIKELY_VERSIONS = 20;
+    /// Is flipped in the version of a short seal whose transaction's other names have pointers.
+    private static final int POINTED_TO = 0x80;
+
     private static final int NAME_AT = Reference.MAX_BYTES - Long.BYTES;
     private static final int TAIL_AT = SealNames.NAMES_AT;
     private static final Pattern CODE = Pattern.compile("[A-Z0-9]{1,4}");
@@ -45,7 +48,8 @@ public record Seal(Reference reference, String salt, int mask) {
     /// one, in place of some of the hash.
     ///
     /// @param isAliasFirst whether the first is its `TxId`'s beside a UETR, by which a return may quote it
-    record Names(List<Long> all, boolean isAliasFirst, boolean isLong) {}
+    /// @param hasPointers whether the seal is short, and cancels hold the rest
+    record Names(List<Long> all, boolean isAliasFirst, boolean isLong, boolean hasPointers) {}
 
     public static Seal of(int keyId, byte[] salt, Hash content) {
         Hash hash = Sha256.of("pacs.008-seal/1", out -> out.raw(salt).put(content));
@@ -61,9 +65,10 @@ public record Seal(Reference reference, String salt, int mask) {
 
     /// The reference of the transfer.
     ///
-    /// @param version see [Variants]
+    /// @param schema see [Variants#version]
     /// @param isAccepted by the payee's bank
-    Reference paying(int version, boolean isAccepted, Names names) {
+    Reference paying(int schema, boolean isAccepted, Names names) {
+        int version = names.hasPointers ? schema ^ POINTED_TO : schema;
         if (names.isLong ? !names.isAliasFirst : names.all.isEmpty()) {
             Reference plain =
                     isAccepted ? tagged(ACCEPTED, version) : version == 0 ? reference : tagged(VERSIONED, version);
@@ -170,6 +175,19 @@ public record Seal(Reference reference, String salt, int mask) {
 
     /// Of a stored seal. It is 0 in all from before 3.0.0.
     static int versionIn(Reference stored) {
+        return versionByteIn(stored) ^ (isPointedTo(stored) ? POINTED_TO : 0);
+    }
+
+    /// Whether a transfer's short reference may be a seal from before 5.0.0.
+    static boolean mayBeOfEarlierRelease(Reference stored) {
+        return keyIdOf(stored).isPresent() && isOfTransfer(stored) && !isPointedTo(stored);
+    }
+
+    private static boolean isPointedTo(Reference stored) {
+        return versionByteIn(stored) >= (Versions.UNSTATED ^ POINTED_TO) && versionByteIn(stored) != Versions.UNSTATED;
+    }
+
+    private static int versionByteIn(Reference stored) {
         byte[] bytes = stored.bytes();
         return bytes[0] == VERSIONED || bytes[0] == ACCEPTED || isNamed(stored) ? Byte.toUnsignedInt(bytes[1]) : 0;
     }
@@ -199,7 +217,7 @@ public record Seal(Reference reference, String salt, int mask) {
         var bytes = ByteBuffer.wrap(reference.bytes());
         if (bytes.remaining() < Reference.MAX_BYTES) return OptionalInt.empty();
         boolean isSeal = bytes.getShort() == TAG
-                || versionIn(reference) > 0
+                || versionByteIn(reference) > 0
                 || isAccepted(reference)
                 || isNamed(reference)
                 || hasTag(reference, REFUSED)

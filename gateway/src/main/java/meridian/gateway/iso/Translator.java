@@ -13,7 +13,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import meridian.gateway.iso.Instruction.Twins;
 import meridian.gateway.iso.Message.Transaction;
 import meridian.protocol.agent.AgentKey;
@@ -46,11 +46,11 @@ public record Translator(
             Predicate<Identity> sharesId =
                     sharing(message, identity -> identity.id(payers.genesis().roster()));
             Predicate<Identity> sharesTidyId = payers.isUpgraded() ? sharing(message, Identity::tidyId) : _ -> false;
-            ToIntFunction<Transaction> unlike = Kinship.unlikeIn(message);
+            ToLongFunction<Transaction> crowds = Crowds.in(message);
             for (Transaction transaction : message.transactions()) {
                 Identity identity = transaction.identity();
-                var twins =
-                        new Twins(sharesId.test(identity), sharesTidyId.test(identity), unlike.applyAsInt(transaction));
+                var twins = new Twins(
+                        sharesId.test(identity), sharesTidyId.test(identity), crowds.applyAsLong(transaction));
                 payments.add(translate(message, transaction, twins.equals(Twins.NONE) ? Twins.NONE : twins, routerOn));
             }
         }

@@ -958,7 +958,7 @@ components:
         place: { type: integer, minimum: 1, description: Among its message's transactions that have these very identifiers. }
         twin: { type: boolean, description: Whether another transaction of its message has the same derived id. }
         former_twin: { type: boolean, description: "Whether another has the same four identifiers, surplus spaces aside." }
-        unlike: { type: integer, minimum: 0, maximum: 255, description: "Bit N is set if another with its EndToEndId and amount has another set of identifiers. N adds 4 for no UETR, 2 for no TxId and 1 for no InstrId." }
+        crowd: { type: integer, format: int64, minimum: 0, description: "Stands for those of its message that have its EndToEndId and amount, if any two could be taken for copies: see docs/formats/post.md." }
         date: { type: string, description: "Its IntrBkSttlmDt, or empty." }
         created: { type: string, description: "Its message's CreDtTm, or empty." }
         duplicate: { type: boolean, description: Whether its business header flags it as a duplicate. }

@@ -232,7 +232,7 @@ class DeciderTest {
     void soDoesOneThatItsVerdictSentToAnotherAccount() {
         cutOver = CutOver.NONE;
         Instruction sent = dated(UETR, "2027-01-08");
-        Reference seal = KEYS.seal(sent.content()).paying(0, true, new Seal.Names(List.of(), false, false));
+        Reference seal = KEYS.seal(sent.content()).paying(0, true, new Seal.Names(List.of(), false, false, false));
         var other = new AccountId(1, 9);
         store(new Operation.Transfer(decide(sent).id(), FROM, other, 100, NOON, seal, false), false);
         assertEquals("PDNG possible_duplicate", said(dated(txId("NOTPROVIDED"), "2027-01-08")));

@@ -17,8 +17,8 @@ public final class Operations {
     public static final int MIN_BYTES = 17;
     /// Of one with no long seal.
     public static final int MAX_TRANSFER_BYTES = 80;
-    /// A signed approval with the longest reference.
-    public static final int MAX_BYTES = 138;
+    /// A transfer with the longest seal.
+    public static final int MAX_BYTES = MAX_TRANSFER_BYTES - Reference.MAX_BYTES + SealNames.LONGEST_SEAL_BYTES;
 
     private Operations() {}
 

@@ -8,15 +8,14 @@ import java.util.UUID;
 /// A *short* seal is a reference of 32 bytes, and ends in one name if it has one of two tags. A *long* one goes on
 /// with a byte that counts its names, a check of its identifiers, and then the names. No plain reference is that long.
 public final class SealNames {
-    public static final int MOST = 6;
+    public static final int MOST = 11;
     public static final byte NAMED = 0x0F;
     public static final byte NAMED_AND_ACCEPTED = 0x10;
 
     /// The high half of every name's id. Callers are refused ids that begin like it.
     public static final long ID_HIGH = 0x6d61726b7321f001L;
 
-    /// With the count, they are fewer than a name has.
-    public static final int CHECK_BYTES = 6;
+    public static final int CHECK_BYTES = 8;
 
     /// In a long seal.
     public static final int NAMES_AT = Reference.MAX_BYTES + 1 + CHECK_BYTES;
@@ -33,11 +32,15 @@ public final class SealNames {
         return new UUID(ID_HIGH, idLow(name, amount));
     }
 
+    public static boolean isOfAName(UUID id) {
+        return id.getMostSignificantBits() == ID_HIGH;
+    }
+
     /// Of the operation under the cursor.
     public static int countIn(OperationCursor cursor) {
         int length = cursor.referenceBytes();
         if (length < Reference.MAX_BYTES || cursor.kind() != Kind.TRANSFER) return 0;
-        if (length > Reference.MAX_BYTES) return (length - Reference.MAX_BYTES) / Long.BYTES;
+        if (length > Reference.MAX_BYTES) return (length - NAMES_AT) / Long.BYTES;
         return cursor.referenceTag() == NAMED || cursor.referenceTag() == NAMED_AND_ACCEPTED ? 1 : 0;
     }
 

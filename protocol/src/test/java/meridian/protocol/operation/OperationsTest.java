@@ -40,7 +40,12 @@ class OperationsTest {
         assertEquals(ALL, Operations.unpack(3, Operations.pack(3, ALL)));
         assertEquals(Operations.TRANSFER_BYTES, Operations.pack(3, List.of(PLAIN)).length);
         assertEquals(Operations.MAX_TRANSFER_BYTES, Operations.pack(3, List.of(LINKED)).length);
-        assertEquals(Operations.MAX_BYTES, Operations.pack(3, List.of(SIGNED)).length);
+        assertEquals(138, Operations.pack(3, List.of(SIGNED)).length);
+        var longest = new byte[SealNames.LONGEST_SEAL_BYTES];
+        longest[Reference.MAX_BYTES] = SealNames.countByte(SealNames.MOST);
+        var sealed = new Operation.Transfer(ID, OWN, OTHER, 7, 9, Reference.of(longest), false);
+        assertEquals(
+                Operations.MAX_BYTES, new OperationsBuilder(3).addSealed(sealed).bytes().length);
         assertEquals(Operations.MIN_BYTES, Operations.pack(3, List.of(new Operation.Cancel(ID))).length);
         assertArrayEquals(
                 Operations.pack(3, List.of(PLAIN)),

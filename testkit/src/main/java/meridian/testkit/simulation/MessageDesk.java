@@ -106,7 +106,9 @@ record MessageDesk(World world, int bank) {
             Stream.concat(
                             Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),
                             Stream.concat(
-                                    decider.pointersTo(write.id(), instruction).stream(),
+                                    Stream.concat(
+                                            decider.pointersTo(write.id(), instruction).stream(),
+                                            decider.claimOfCrowd(instruction).stream()),
                                     decider.idsOf(instruction).stream().map(Stored::sequelTo)))
                     .forEach(operation -> {
                         var _ = world.checker()

@@ -21,7 +21,6 @@ class ShortSealsApiTest extends SealsApiTest {
 
     /// The cancels that hold its other names point to the first attempt.
     @Test
-    @KnownBug("but was: <ACSC>")
     void aCopyOfARetryThatHasLostBothItsUetrAndItsTxIdIsNotPaid() throws Exception {
         change("freeze", "B03-9");
         assertEquals("RJCT AC06", sendUnasked("B03", withBothNames(randomUUID(), "T-9", 9, "9")));
@@ -30,12 +29,11 @@ class ShortSealsApiTest extends SealsApiTest {
         assertEquals("ACSC", sendUnasked("B03", retry));
 
         String copy = withoutUetr(retry).replace(tag("TxId", "T-9"), "");
-        promise(() -> assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy)));
+        assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy));
     }
 
     @ParameterizedTest
     @CsvSource({"10, TxId", "11, InstrId"})
-    @KnownBug("but was: <ACSC>")
     void aCopyOfWhatTheFourthReleasePaidIsNotPaidOnceItHasLostAnIdentifier(int account, String lost) throws Exception {
         String name = "N-" + account;
         String original = withoutUetr(withBothNames(randomUUID(), name, account, "1"))
@@ -49,7 +47,7 @@ class ShortSealsApiTest extends SealsApiTest {
         payAsTheFourthReleaseDid(read.identity().id(ledger.genesis().roster()), account);
 
         String copy = original.replace(tag(lost, name), "");
-        promise(() -> assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy)));
+        assertEquals("PDNG possible_duplicate", sendUnasked("B03", copy));
     }
 
     private void payAsTheFourthReleaseDid(UUID id, int account) throws Exception {

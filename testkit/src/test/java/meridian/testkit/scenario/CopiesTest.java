@@ -1,10 +1,14 @@
 package meridian.testkit.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -12,14 +16,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.gateway.iso.Message;
+import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.Seal;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
+import meridian.protocol.roster.Roster;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.TravellingMessages;
 import meridian.testkit.simulation.machine.Dice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /// to the bank's writer or its spare.
 class CopiesTest {
     private static final int PAIRS = 400;
+    private static final AccountId FROM = new AccountId(0, TravellingMessages.PAYER);
+    private static final AccountId TO = new AccountId(0, TravellingMessages.PAYEE);
 
     private enum Field {
         GIVEN,
@@ -39,13 +53,47 @@ class CopiesTest {
         }
     }
 
+    /// Which of its identifiers an agent is given by.
+    private enum Spelling {
+        BIC,
+        BIC_AND_MEMBER_ID,
+        BRANCH,
+        MEMBER_ID,
+        OTHER_ID,
+        NAME,
+        PLACEHOLDER;
+
+        String of(String bic) {
+            return switch (this) {
+                case BIC -> tag("BICFI", bic);
+                case BIC_AND_MEMBER_ID -> BIC.of(bic) + MEMBER_ID.of(bic);
+                case BRANCH -> BIC.of(bic + "500");
+                case MEMBER_ID -> tag("ClrSysMmbId", tag("MmbId", "7" + bic));
+                case OTHER_ID -> tag("Othr", tag("Id", "8" + bic));
+                case NAME -> tag("Nm", "Sparkasse");
+                case PLACEHOLDER -> tag("Othr", tag("Id", "NOTPROVIDED"));
+            };
+        }
+
+        boolean identifies() {
+            return this != NAME && this != PLACEHOLDER;
+        }
+
+        boolean canDisagreeWith(Spelling other) {
+            return identifies() && best() == other.best();
+        }
+
+        private Spelling best() {
+            return this == BIC_AND_MEMBER_ID ? BIC : this;
+        }
+    }
+
     /// How one system writes a payment.
     private record Form(
             boolean hasUetr,
             Field txId,
             Field instrId,
-            Field agent,
-            boolean hasMemberId,
+            Spelling agent,
             boolean isDated,
             boolean isFlagged,
             boolean isRebulked,
@@ -59,8 +107,7 @@ class CopiesTest {
                     hasUetr,
                     txId,
                     dice.pick(fields),
-                    dice.pick(fields),
-                    dice.chance(0.3),
+                    dice.chance(0.3) ? Spelling.BIC : dice.pick(List.of(Spelling.values())),
                     dice.chance(0.7),
                     (hasUetr || txId == Field.GIVEN) && dice.chance(0.2),
                     dice.chance(0.15),
@@ -72,13 +119,25 @@ class CopiesTest {
             return (hasUetr && other.hasUetr) || (hasTxId() && other.hasTxId()) || isRebulked == other.isRebulked;
         }
 
+        boolean isNamed() {
+            return hasUetr || hasTxId();
+        }
+
         boolean hasTxId() {
             return txId == Field.GIVEN;
         }
     }
 
     /// What a payment is called.
-    private record Names(UUID uetr, String txId, String bic, String messageId, String instrId, int daysAgo) {}
+    private record Names(
+            UUID uetr, String txId, String bic, String messageId, String instrId, int daysAgo, long cents) {
+        Names withUetr(UUID other) {
+            return new Names(other, txId, bic, messageId, instrId, daysAgo, cents);
+        }
+    }
+
+    /// One transaction of a message.
+    private record Written(Form form, Names names) {}
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4})
@@ -92,19 +151,38 @@ class CopiesTest {
         new Run(rules).twoPayments();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void allOfABulkPayAndNoneAgainHoweverItsNeighboursAreNamed(int rules) {
+        new Run(rules).bulks();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aCopyOfTheRetryOfADeclinedPaymentPaysOnce(int rules) {
+        new Run(rules).retries();
+    }
+
+    @Test
+    void aCopyOfWhatTheFourthReleasePaidIsNotPaid() {
+        new Run(3).copiesOfTheFourthRelease();
+    }
+
     /// Release 4.0.0 could not read its block.
     @ParameterizedTest
     @CsvSource({"3, 0", "4, 1"})
     void noLongSealIsOrderedBeforeTheSwitch(int rules, long paid) {
         var run = new Run(rules);
         var seal = new Reference("0801" + "00".repeat(30) + "a0" + "00".repeat(SealNames.CHECK_BYTES));
-        var from = new AccountId(0, TravellingMessages.PAYER);
-        var to = new AccountId(0, TravellingMessages.PAYEE);
         var _ = run.consortium
                 .bank(0)
-                .submit(new Operation.Transfer(new UUID(1, 1), from, to, 1, Operation.NO_DEADLINE, seal, false));
+                .submit(new Operation.Transfer(new UUID(1, 1), FROM, TO, 1, Operation.NO_DEADLINE, seal, false));
         run.consortium.runFor(ofSeconds(2));
         assertEquals(paid, run.payeesBalance() - run.before);
+    }
+
+    private static String tag(String name, String content) {
+        return content.isEmpty() ? "" : "<" + name + ">" + content + "</" + name + ">";
     }
 
     private static final class Run {
@@ -156,24 +234,128 @@ class CopiesTest {
             assertEquals(2 * PAIRS, payeesBalance() - before);
         }
 
+        /// Its transactions have one `EndToEndId` and amount, and each is written in any way in each of two copies.
+        void bulks() {
+            long paid = 0;
+            for (int number = 0; number < PAIRS / 2; number++) {
+                int size = 2 + dice.nextInt(2);
+                List<Written> first = bulk(number, size);
+                List<Written> copy = bulk(number, size);
+                boolean atOnce = dice.chance(0.5);
+                List<String> reports = send(xml(first, now()), xml(copy, now()), atOnce);
+                paid += size;
+                assertEquals(paid, payeesBalance() - before, first + " then " + copy + ": " + reports);
+            }
+        }
+
+        /// At most one has neither a UETR nor a `TxId`, since two could be twins.
+        private List<Written> bulk(int number, int size) {
+            var all = new ArrayList<Written>();
+            while (all.size() < size) {
+                Form form = Form.any(dice);
+                if (form.isRebulked || form.isFlagged) continue;
+                if (!form.isNamed() && all.stream().anyMatch(each -> !each.form.isNamed())) continue;
+                int own = 10 * number + all.size();
+                all.add(new Written(
+                        form, new Names(new UUID(7, own), "T_" + own, "SPARDEFF", "M_" + number, "I_" + own, 0, 1)));
+            }
+            return all;
+        }
+
+        void retries() {
+            var retries = new ArrayList<Written>();
+            carryOut(new Operation.AccountChange(Kind.FREEZE, consortium.bank(0).newId(), FROM));
+            while (retries.size() < PAIRS / 4) {
+                Form form = Form.any(dice);
+                if (!form.hasUetr) continue;
+                Names names = names(retries.size());
+                assertTrue(send(xml(form, names)).contains("RJCT"));
+                retries.add(new Written(form, names.withUetr(new UUID(8, retries.size()))));
+            }
+            carryOut(new Operation.AccountChange(
+                    Kind.UNFREEZE, consortium.bank(0).newId(), FROM));
+            for (Written retry : retries) {
+                assertTrue(send(xml(retry.form, retry.names)).contains("ACSC"), retry.toString());
+                var _ = send(xml(copyOf(retry.form), retry.names));
+            }
+            assertEquals(retries.size(), payeesBalance() - before);
+        }
+
+        /// One that has a `TxId` and an agent is written as any new payment is. It is found if it has lost nothing but
+        /// its UETR, or else if it has no UETR and keeps its stamp.
+        void copiesOfTheFourthRelease() {
+            long paid = 0;
+            for (int number = 1; number <= PAIRS / 2; ) {
+                Form first = Form.any(dice);
+                Form copy = copyOf(first);
+                boolean hasLostNothing = first.hasTxId()
+                        ? first.agent == copy.agent
+                        : first.instrId != Field.GIVEN || copy.instrId == Field.GIVEN;
+                boolean looksNew = copy.hasTxId() && copy.agent.identifies() && !hasLostNothing;
+                if (looksNew && copy.hasUetr && !first.hasUetr) continue;
+                var names = new Names(new UUID(7, number), "T_" + number, "SPARDEFF", "M_" + number, "I_1", 0, number);
+                Instant stamp = now();
+                payAsTheFourthReleaseDid(first, names);
+                paid += number++;
+                String report = send(xml(List.of(new Written(copy, names)), looksNew ? stamp : now().plusSeconds(1)));
+                assertEquals(paid, payeesBalance() - before, first + " then " + copy + ": " + report);
+            }
+        }
+
+        /// Its seal had a name only for a `TxId` beside a UETR.
+        private void payAsTheFourthReleaseDid(Form form, Names names) {
+            String xml = xml(form, names);
+            Reference seal =
+                    new SaltKeys(List.of(Hash.ZERO)).seal(read(xml).content()).reference();
+            Roster founders = consortium.genesis().roster();
+            if (form.hasUetr && form.hasTxId()) {
+                UUID alias =
+                        read(xml.replaceAll("<UETR>.*</UETR>", "")).identity().id(founders);
+                seal = Reference.of(ByteBuffer.wrap(seal.bytes())
+                        .putShort((short) 0x0F00)
+                        .putLong(Reference.MAX_BYTES - Long.BYTES, Seal.shortName(alias))
+                        .array());
+            }
+            UUID id = read(xml).identity().id(founders);
+            carryOut(new Operation.Transfer(id, FROM, TO, names.cents, Operation.NO_DEADLINE, seal, false));
+        }
+
+        private void carryOut(Operation operation) {
+            var _ = consortium.awaitCertificate(consortium.bank(0).submit(operation));
+        }
+
+        private static Message.Transaction read(String xml) {
+            return Pacs008.read(xml.getBytes(UTF_8), null, 1)
+                    .messages()
+                    .getFirst()
+                    .transactions()
+                    .getFirst();
+        }
+
+        private Form copyOf(Form original) {
+            return Stream.generate(() -> Form.any(dice))
+                    .filter(original::sharesANameWith)
+                    .findFirst()
+                    .orElseThrow();
+        }
+
         private Names names(int number) {
-            return new Names(new UUID(7, number), "T_" + number, "SPARDEFF", "M_" + number, "I_1", 0);
+            return new Names(new UUID(7, number), "T_" + number, "SPARDEFF", "M_" + number, "I_1", 0, 1);
         }
 
         /// All but the best name that both have stay the same.
         private Names another(Names old, Form one, Form other) {
-            if (one.hasUetr && other.hasUetr)
-                return new Names(new UUID(8, dice.nextLong()), old.txId, old.bic, old.messageId, old.instrId, 0);
+            if (one.hasUetr && other.hasUetr) return old.withUetr(new UUID(8, dice.nextLong()));
             if (one.hasTxId() && other.hasTxId()) {
                 if (Stream.of(one, other).allMatch(each -> each.isDated && !each.isFlagged) && dice.chance(0.5))
-                    return new Names(old.uetr, old.txId, old.bic, old.messageId, old.instrId, 1);
-                if (one.agent == Field.GIVEN && other.agent == Field.GIVEN)
-                    return new Names(old.uetr, old.txId, "OTHRDEFF", old.messageId, old.instrId, 0);
-                return new Names(old.uetr, old.txId + "b", old.bic, old.messageId, old.instrId, 0);
+                    return new Names(old.uetr, old.txId, old.bic, old.messageId, old.instrId, 1, 1);
+                if (one.agent.canDisagreeWith(other.agent))
+                    return new Names(old.uetr, old.txId, "OTHRDEFF", old.messageId, old.instrId, 0, 1);
+                return new Names(old.uetr, old.txId + "b", old.bic, old.messageId, old.instrId, 0, 1);
             }
             if (one.instrId == Field.GIVEN && other.instrId == Field.GIVEN)
-                return new Names(old.uetr, old.txId, old.bic, old.messageId, "I_2", 0);
-            return new Names(old.uetr, old.txId, old.bic, old.messageId + "b", old.instrId, 0);
+                return new Names(old.uetr, old.txId, old.bic, old.messageId, "I_2", 0, 1);
+            return new Names(old.uetr, old.txId, old.bic, old.messageId + "b", old.instrId, 0, 1);
         }
 
         private List<String> send(String first, String second, boolean atOnce) {
@@ -186,47 +368,64 @@ class CopiesTest {
             return reports;
         }
 
-        private String xml(Form form, Names names) {
-            var now = Instant.ofEpochMilli(
+        private String send(String only) {
+            var reports = new ArrayList<String>();
+            TravellingMessages.send(dice.pick(consortium.bank(0).gateways()), only, ofSeconds(5), reports::add);
+            consortium.await("the report", () -> reports.size() == 1);
+            return reports.getFirst();
+        }
+
+        private Instant now() {
+            return Instant.ofEpochMilli(
                     consortium.chain().commitAt(consortium.height()).timeMillis());
-            String bank = tag("ClrSysMmbId", tag("MmbId", consortium.bank(0).toString()));
-            String agent = switch (form.agent) {
-                case GIVEN ->
-                    tag("BICFI", names.bic) + tag("ClrSysMmbId", tag("MmbId", form.hasMemberId ? "7" + names.bic : ""));
-                case ABSENT -> tag("Nm", "Sparkasse");
-                case PLACEHOLDER -> tag("Othr", tag("Id", "NOTPROVIDED"));
-            };
-            // Version 2 of the rules has no register, so the debtor's agent must be the bank itself.
-            if (consortium.genesis().rulesVersion() == 2) agent = bank;
+        }
+
+        private String xml(Form form, Names names) {
+            return xml(List.of(new Written(form, names)), now());
+        }
+
+        /// The first gives the header.
+        private String xml(List<Written> all, Instant stamp) {
+            Form form = all.getFirst().form;
+            return """
+                    <Env>%s<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.%s"><FIToFICstmrCdtTrf>
+                    <GrpHdr><MsgId>%s</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>%d</NbOfTxs>
+                    <InstgAgt><FinInstnId>%s</FinInstnId></InstgAgt></GrpHdr>%s</FIToFICstmrCdtTrf></Document></Env>
+                    """.formatted(
+                            tag("AppHdr", tag("PssblDplct", form.isFlagged ? "true" : "")),
+                            all.size() == 1 ? form.version : "08",
+                            all.getFirst().names.messageId + (form.isRebulked ? "-again" : ""),
+                            stamp,
+                            all.size(),
+                            bank(),
+                            all.stream()
+                                    .map(each -> transaction(each.form, each.names))
+                                    .collect(joining()))
+                    .replace("_", form.spaces);
+        }
+
+        private String transaction(Form form, Names names) {
             String ids = tag("InstrId", form.instrId.of(names.instrId))
                     + tag("EndToEndId", "INV_12")
                     + tag("TxId", form.txId.of(names.txId))
                     + tag("UETR", form.hasUetr ? names.uetr.toString() : "");
-            LocalDate day = LocalDate.ofInstant(now, ZoneOffset.UTC).minusDays(names.daysAgo);
+            LocalDate day = LocalDate.ofInstant(now(), ZoneOffset.UTC).minusDays(names.daysAgo);
             return """
-                    <Env>%s<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.%s"><FIToFICstmrCdtTrf>
-                    <GrpHdr><MsgId>%s</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs>
-                    <InstgAgt><FinInstnId>%s</FinInstnId></InstgAgt></GrpHdr>
-                    <CdtTrfTxInf><PmtId>%s</PmtId><IntrBkSttlmAmt Ccy="%s">0.01</IntrBkSttlmAmt>%s
+                    <CdtTrfTxInf><PmtId>%s</PmtId><IntrBkSttlmAmt Ccy="%s">%s</IntrBkSttlmAmt>%s
                     <DbtrAcct><Id><Othr><Id>payer</Id></Othr></Id></DbtrAcct>
                     <DbtrAgt><FinInstnId>%s</FinInstnId></DbtrAgt>
-                    <CdtrAcct><Id><Othr><Id>payee</Id></Othr></Id></CdtrAcct>
-                    </CdtTrfTxInf></FIToFICstmrCdtTrf></Document></Env>
+                    <CdtrAcct><Id><Othr><Id>payee</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>
                     """.formatted(
-                            tag("AppHdr", tag("PssblDplct", form.isFlagged ? "true" : "")),
-                            form.version,
-                            names.messageId + (form.isRebulked ? "-again" : ""),
-                            now,
-                            bank,
                             ids,
                             consortium.genesis().currency(),
+                            BigDecimal.valueOf(names.cents, 2),
                             tag("IntrBkSttlmDt", form.isDated ? day.toString() : ""),
-                            agent)
-                    .replace("_", form.spaces);
+                            // Version 2 of the rules has no register, so the debtor's agent must be the bank itself.
+                            consortium.genesis().rulesVersion() == 2 ? bank() : form.agent.of(names.bic));
         }
 
-        private static String tag(String name, String content) {
-            return content.isEmpty() ? "" : "<" + name + ">" + content + "</" + name + ">";
+        private String bank() {
+            return tag("ClrSysMmbId", tag("MmbId", consortium.bank(0).toString()));
         }
 
         private long payeesBalance() {
