@@ -23,6 +23,7 @@ import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
 import meridian.client.store.AutomaticBackups;
 import meridian.client.store.BackupOwner;
+import meridian.client.store.BackupSettings;
 import meridian.client.store.BackupStatus;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
@@ -51,6 +52,7 @@ public final class HostedGateway implements AutoCloseable {
 
     private final CompletableFuture<Void> opened = new CompletableFuture<>();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final BackupSettings backupSettings;
     private final AutomaticBackups backups;
     private final RocksStore store;
     private final Path data;
@@ -86,7 +88,8 @@ public final class HostedGateway implements AutoCloseable {
         int bank = config.bank();
         data = config.data();
         var owner = BackupOwner.of(genesis.domain(scheme), bank, config.handovers());
-        backups = new AutomaticBackups(config.backups(), data, owner, config.paymentKey());
+        backupSettings = config.backups();
+        backups = new AutomaticBackups(backupSettings, data, owner, config.paymentKey());
         store = backups.openStore(resources);
         ifItFails.accept(store::close);
         place = groups.join("gateway-" + bank, this::crashed);
@@ -142,6 +145,10 @@ public final class HostedGateway implements AutoCloseable {
     /// For how long its loop has had work without finishing any.
     public Duration still() {
         return loop.still();
+    }
+
+    public BackupSettings backupSettings() {
+        return backupSettings;
     }
 
     public Path dataFolder() {

@@ -40,6 +40,15 @@ public record BackupSettings(ObjectStore store, Duration interval) {
         }
     }
 
+    /// Whether the loss of this file's disk may lose the store too.
+    public boolean sharesDiskWith(Path file) {
+        try {
+            return store instanceof FolderStore folder && folder.sharesDiskWith(file);
+        } catch (IOException _) {
+            return true;
+        }
+    }
+
     private static boolean isBeside(Path data, Manifest backup) {
         IndexSummary of = backup.summary();
         Path pieces = folderBeside(data).resolve(BackupShelf.piecesOf(of.ledger(), of.bank()));

@@ -1,26 +1,28 @@
 package meridian.gateway.exchange;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import meridian.client.Answer;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
+import meridian.gateway.exchange.Errand.Name;
+import meridian.gateway.exchange.Errand.Payment;
 import meridian.gateway.exchange.Spool.Side;
+import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
@@ -31,7 +33,8 @@ import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// The sender's side of the messages that need no verdict. It keeps each in a [Spool] and sends it again, ever more
-/// rarely, for all of [its life][Reach]. Its state belongs to the exchange's loop.
+/// rarely, for all of [its life][Reach]. That of a transfer is stored before the transfer is signed, and goes out once
+/// the ledger shows it paid, whatever has become of its request. Its state belongs to the exchange's loop.
 public final class Courier {
     private static final long MAX_BYTES = 32 << 20;
     private static final long MAX_PAID_BYTES = 1 << 30;
@@ -50,9 +53,18 @@ public final class Courier {
 
     private static final int TAKEN_KEPT = 16_384;
 
+    /// A transfer whose id stays unused for this much ledger time was lost with its gateway, or voided.
+    private static final long LOST_MS = 10_000;
+
+    /// The same for one whose request may still be waiting to sign it.
+    private static final long UNSIGNED_MS = Duration.ofMinutes(1).toMillis();
+
+    /// Pending: it is paid, and its message is not safe yet.
+    static final String NOT_SAVED = "message_not_saved";
+
     /// The life of a message, which is named by its sender, its receiver and its content. It only goes forward
     /// here, and stays on the disk of each gateway that has it until it is [#TAKEN]. Only two other things end it,
-    /// and both are logged: seven days of ledger time, and a restart ceremony that voids its transfer. A state's
+    /// and both are logged: seven days of ledger time, and a transfer that is not made or is voided. A state's
     /// position is its code.
     public enum Reach {
         /// It was refused, and is kept nowhere.
@@ -79,54 +91,7 @@ public final class Courier {
 
         /// Only the bank's system could bring back a message that is lost, so it must not be told to stop.
         Settlement answer() {
-            return kept.isDone() ? settled : settled.stillPending("message_not_saved");
-        }
-    }
-
-    private record Name(int receiver, Ticket.Ref ref) {}
-
-    private static final class Errand {
-        final Spool.Item item;
-        /// Those who wait for it to be safe. Each is run once.
-        final Set<Runnable> callers = new LinkedHashSet<>();
-        /// Whether the last write to the spool has succeeded.
-        CompletableFuture<Boolean> saving;
-
-        Reach reach = Reach.NOT_REACHED;
-        boolean isAtAnotherBank;
-        /// On the disk of another gateway of this bank.
-        boolean isCopied;
-        /// Meanwhile the receiver's disk does not count, since it may be this one.
-        boolean awaitsCopy;
-
-        boolean seeksDisk;
-        /// Whether a restart ceremony may have voided its transfer.
-        boolean isDoubted;
-        boolean isSentInThisLife;
-        /// Null while it waits in the spool for its turn or cannot be read, and once it has ended.
-        byte @Nullable [] letter;
-
-        Errand(Spool.Item item, boolean isSaved) {
-            this.item = item;
-            saving = completedFuture(isSaved);
-        }
-
-        Name name() {
-            return new Name(item.bank(), item.ref());
-        }
-
-        /// Whether its sender can be given a final answer.
-        boolean isSafe() {
-            int disks = (saving.getNow(false) ? 1 : 0) + (isAtAnotherBank && !awaitsCopy ? 1 : 0) + (isCopied ? 1 : 0);
-            return reach == Reach.TAKEN || (item.side() == Side.PAID && disks >= 2);
-        }
-
-        void review() {
-            if (isSafe()) List.copyOf(callers).forEach(this::release);
-        }
-
-        void release(Runnable caller) {
-            if (callers.remove(caller)) caller.run();
+            return kept.isDone() ? settled : settled.stillPending(NOT_SAVED);
         }
     }
 
@@ -142,6 +107,8 @@ public final class Courier {
     private final SaltKeys keys;
     private final Spool spool;
     private final Custody custody;
+    private final KeptMarks marks;
+    private final TransferCheck transfers;
     private final Map<Name, Errand> errands = new HashMap<>();
     private final Map<Integer, Lane> lanes = new HashMap<>();
     private final SequencedSet<Name> taken = new LinkedHashSet<>();
@@ -156,22 +123,27 @@ public final class Courier {
         this.post = post;
         this.keys = keys;
         custody = new Custody(gateway, loop, spool);
+        marks = new KeptMarks(gateway);
+        transfers = new TransferCheck(gateway, loop);
         inMemory = new Room(gateway, MAX_BYTES, heap);
         forRecalls = new Room(gateway, MAX_BYTES);
         forPaid = new Room(gateway, MAX_PAID_BYTES);
     }
 
-    /// Takes up what an earlier life has left.
+    /// Takes up what an earlier life has left, or has been restored since.
     void start() {
         Stream.of(Side.TO, Side.PAID)
                 .flatMap(side -> spool.items(side).stream())
                 .sorted(Comparator.comparingLong(Spool.Item::madeMs))
                 .forEach(item -> {
                     var errand = new Errand(item, true);
-                    errand.isDoubted =
-                            item.side() == Side.PAID && gateway.lineage().restarts() > 0;
-                    Errand older = errands.get(errand.name());
-                    if (older != null) end(older);
+                    Errand known = errands.get(errand.name());
+
+                    if (known != null && known.item.madeMs() >= item.madeMs()) {
+                        if (known.item.madeMs() > item.madeMs()) spool.remove(item);
+                        return;
+                    }
+                    if (known != null) end(known);
                     add(errand);
                 });
     }
@@ -185,28 +157,57 @@ public final class Courier {
         return forPaid.admits(bank, Room.OVERHEAD_BYTES);
     }
 
+    /// Stores the message of a transfer that is about to be signed. A failing disk holds the transfer up for only a
+    /// moment, since [#tellOf] keeps it pending. Any thread may call it.
+    ///
+    /// @param original what it returns, or null
+    CompletableFuture<Decision> before(Decision decision, Seal seal, @Nullable UUID original, byte[] xml) {
+        if (!(decision instanceof Decision.Accepted transfer)) return completedFuture(decision);
+        var notice = noticeOf(transfer.id(), Seal.keyIdOf(seal.reference()).orElseThrow(), seal.salt(), original, xml);
+        var name = new Name(transfer.to().bank(), notice.ref(gateway.bank()));
+        var stored = new CompletableFuture<Decision>();
+        loop.post(() -> {
+            var saving = taken.contains(name) ? completedFuture(true) : keep(name, notice, Note.encode(notice)).saving;
+            var _ = saving.thenRun(() -> stored.complete(decision));
+            if (!stored.isDone()) loop.after(PATIENCE_NANOS, () -> stored.complete(decision));
+        });
+        return stored;
+    }
+
     /// Sends the message of a transfer, if that was paid. Any thread may call it.
     ///
     /// @param original what it returns, or null
     Telling tellOf(Settlement settled, Hash content, int bank, @Nullable UUID original, byte[] xml) {
         OptionalInt keyId = keys.keyIdBehind(settled.salt(), content);
         if (!settled.answer().isApplied() || keyId.isEmpty() || bank < 0) return Telling.ofNothing(settled);
-        var paid =
-                new Note.Paid(settled.id(), keyId.getAsInt(), Bytes.fromHex(settled.salt(), Seal.SALT_BYTES), original);
-        var notice = new Note.Notice(paid, new Bytes(xml));
+        var notice = noticeOf(settled.id(), keyId.getAsInt(), settled.salt(), original, xml);
         var name = new Name(bank, notice.ref(gateway.bank()));
         var kept = new CompletableFuture<Void>();
         var over = new CompletableFuture<Void>();
         loop.post(() -> {
-            Errand errand = taken.contains(name) ? null : send(name, notice);
-            Runnable answer = () -> {
-                if (errand == null || errand.isSafe()) kept.complete(null);
+            Consumer<Boolean> answer = isKept -> {
+                if (isKept) kept.complete(null);
                 over.complete(null);
             };
-            if (errand == null) answer.run();
-            else awaitSecondDisk(errand, notice, answer);
+            if (taken.contains(name)) {
+                var _ = marks.set(settled.id()).thenAccept(answer);
+                return;
+            }
+            Errand errand = send(name, notice);
+            await(errand, KEEPING.toNanos(), () -> answer.accept(errand.isFinal()));
+            seekDisk(errand, notice);
+            if (settled.answer().replayed()) {
+                var _ = marks.isSet(settled.id(), KEEPING).thenAccept(wasKept -> {
+                    if (wasKept) kept.complete(null);
+                });
+            }
         });
         return new Telling(settled, kept, over);
+    }
+
+    private static Note.Notice noticeOf(UUID id, int keyId, String salt, @Nullable UUID original, byte[] xml) {
+        return new Note.Notice(
+                new Note.Paid(id, keyId, Bytes.fromHex(salt, Seal.SALT_BYTES), original), new Bytes(xml));
     }
 
     /// Completes once the other bank's system has acknowledged it, or after a moment. It fails with an
@@ -225,20 +226,17 @@ public final class Courier {
                 reach.complete(Reach.TOO_MANY_MESSAGES);
             }
         });
-        return reach.thenApply(reached -> new Sent(name.ref, reached));
+        return reach.thenApply(reached -> new Sent(name.ref(), reached));
     }
 
     void noted(Line from, Note.Noted noted) {
         Errand errand = errands.get(new Name(from.bank(), noted.ref()));
         if (errand == null || (noted.reach() != Reach.IN_INBOX && noted.reach() != Reach.TAKEN)) return;
-        errand.reach = noted.reach();
-        if (from.bank() != gateway.bank()) errand.isAtAnotherBank = true;
-        else errand.isCopied |= !post.isToItself(from);
-        errand.review();
-        if (errand.reach != Reach.TAKEN) return;
-        end(errand);
-        taken.add(errand.name());
-        if (taken.size() > TAKEN_KEPT) taken.removeFirst();
+        if (errand.reach != Reach.TAKEN) errand.reach = noted.reach();
+        boolean sharesDisk = from.bank() == gateway.bank() ? post.isToItself(from) : spool.isSharedWith(from.bank());
+        errand.isElsewhere |= !sharesDisk;
+        if (sharesDisk) shelve(errand);
+        review(errand);
     }
 
     /// Takes on a message of another gateway of this bank, and delivers it too.
@@ -249,41 +247,81 @@ public final class Courier {
         var name = new Name(copy.receiver(), copy.notice().ref(gateway.bank()));
         var saving = taken.contains(name) ? completedFuture(true) : send(name, copy.notice()).saving;
         var _ = saving.thenAccept(isSaved -> {
-            if (isSaved) from.reply(Note.encode(new Note.Copied(name.receiver, name.ref)));
+            if (isSaved) from.reply(Note.encode(new Note.Copied(name.receiver(), name.ref())));
         });
     }
 
     void copied(int from, Note.Copied copied) {
         Errand errand = errands.get(new Name(copied.receiver(), copied.ref()));
         if (errand == null || from != gateway.bank()) return;
-        errand.isCopied = true;
-        errand.review();
+        errand.isElsewhere = true;
+        review(errand);
     }
 
-    /// A resend goes out at once, and mends the copy on disk.
+    /// A taken message stays until its mark is set, so that no crash comes between the two.
+    private void review(Errand errand) {
+        UUID transfer = errand.transfer;
+        if (errand.isSafe() && transfer != null && !errand.marking.getNow(true))
+            errand.marking = reviewAfter(marks.set(transfer), errand);
+        if (!errand.isFinal()) return;
+        errand.releaseAll();
+        if (errand.reach != Reach.TAKEN) return;
+        end(errand);
+        taken.add(errand.name());
+        if (taken.size() > TAKEN_KEPT) taken.removeFirst();
+    }
+
+    private CompletableFuture<Boolean> reviewAfter(CompletableFuture<Boolean> step, Errand errand) {
+        CompletableFuture<Boolean> onLoop = step.thenApplyAsync(isDone -> isDone, loop::post);
+        var _ = onLoop.thenAccept(isDone -> {
+            if (isDone) review(errand);
+        });
+        return onLoop;
+    }
+
+    private void shelve(Errand errand) {
+        if (errand.item.side() != Side.PAID || errand.isSafe() || errand.shelving.getNow(true)) return;
+        byte[] letter = errand.letter != null ? errand.letter : spool.read(errand.item);
+        if (letter != null && custody.check(errand.item, letter) != null)
+            errand.shelving = reviewAfter(spool.shelve(errand.item, letter), errand);
+    }
+
+    /// A resend goes out at once.
     private Errand send(Name name, Note.Notice notice) {
         byte[] letter = Note.encode(notice);
+        boolean isNew = !errands.containsKey(name);
+        Errand errand = keep(name, notice, letter);
+        boolean isWaiting = laneTo(name.receiver()).waiting.contains(errand);
+        boolean begins = errand.payment == Payment.INTENDED && !isWaiting;
+        errand.payment = Payment.MADE;
+        if (begins) repeat(errand, ++errand.round, loop.nanoTime());
+        else if (!isNew || isWaiting) post(name.receiver(), letter, PATIENCE_NANOS);
+        return errand;
+    }
+
+    /// It mends the copy on disk, if there is one.
+    private Errand keep(Name name, Note.Notice notice, byte[] letter) {
         Errand known = errands.get(name);
         Side side = notice.paid() == null ? Side.TO : Side.PAID;
-        Errand errand =
-                known != null ? known : new Errand(custody.itemOf(side, name.receiver, name.ref, letter.length), false);
+        Errand errand = known != null
+                ? known
+                : new Errand(custody.itemOf(side, name.receiver(), name.ref(), letter.length), false);
         if (errand.saving.getNow(false)) {
             byte[] stored = spool.read(errand.item);
             errand.saving = completedFuture(stored != null && custody.check(errand.item, stored) != null);
         }
-        errand.isDoubted = false;
-        errand.isSentInThisLife = true;
+        errand.transfer = notice.transfer();
+        errand.unusedSinceMs = 0;
         if (!errand.saving.getNow(false)) errand.letter = letter;
         save(errand, letter);
         if (known == null) add(errand);
-        if (known != null || laneTo(name.receiver).waiting.contains(errand))
-            post(name.receiver, letter, PATIENCE_NANOS);
+
         return errand;
     }
 
     private void await(Errand errand, long nanos, Runnable caller) {
-        errand.callers.add(caller);
-        errand.review();
+        errand.await(caller);
+        review(errand);
         loop.after(nanos, () -> errand.release(caller));
     }
 
@@ -296,16 +334,8 @@ public final class Courier {
         });
     }
 
-    private void awaitSecondDisk(Errand errand, Note.Notice notice, Runnable caller) {
-        if (spool.isSharedWith(errand.item.bank()) && !errand.isCopied && !errand.isAtAnotherBank) {
-            errand.awaitsCopy = true;
-            askForCopy(errand, notice);
-            loop.after(RECEIVERS_HEAD_START_NANOS, () -> {
-                errand.awaitsCopy = false;
-                errand.review();
-            });
-        }
-        await(errand, KEEPING.toNanos(), caller);
+    private void seekDisk(Errand errand, Note.Notice notice) {
+        if (spool.isSharedWith(errand.item.bank()) && !errand.isElsewhere) askForCopy(errand, notice);
         post.wake(errand.item.bank(), loop.wallMillis() + KEEPING.toMillis());
         if (!errand.seeksDisk) seekDisk(errand, notice, RECEIVERS_HEAD_START_NANOS);
     }
@@ -314,10 +344,10 @@ public final class Courier {
         errand.seeksDisk = true;
         loop.after(pauseNanos, () -> {
             errand.seeksDisk = false;
-            if (errand.callers.isEmpty()) return;
+            if (errand.isElsewhere || errand.reach == Reach.TAKEN) return;
             post(errand.item.bank(), Note.encode(notice), PATIENCE_NANOS);
             askForCopy(errand, notice);
-            seekDisk(errand, notice, Math.min(2 * pauseNanos, 2 * PATIENCE_NANOS));
+            if (errand.isAwaited()) seekDisk(errand, notice, Math.min(2 * pauseNanos, 2 * PATIENCE_NANOS));
         });
     }
 
@@ -328,10 +358,9 @@ public final class Courier {
     /// Unless it is saved, or being saved.
     private void save(Errand errand, byte[] letter) {
         if (errand.saving.getNow(true)) return;
-        errand.saving = spool.put(errand.item, letter).thenApplyAsync(isSaved -> isSaved, loop::post);
+        errand.saving = reviewAfter(spool.put(errand.item, letter), errand);
         var _ = errand.saving.thenAccept(isSaved -> {
             if (isSaved && laneTo(errand.item.bank()).waiting.contains(errand)) errand.letter = null;
-            errand.review();
         });
     }
 
@@ -351,51 +380,82 @@ public final class Courier {
             Errand next = lane.waiting.removeFirst();
             lane.repeated++;
             inMemory.charge(bank, next.item.weight());
-            repeat(next, loop.nanoTime());
+            repeat(next, next.round, loop.nanoTime());
         }
     }
 
-    private void repeat(Errand errand, long sinceNanos) {
-        if (!errand.equals(errands.get(errand.name()))) return;
-        byte[] letter = errand.letter != null ? errand.letter : spool.read(errand.item);
-        if (custody.runsOut(errand.item) || (letter != null && !isSound(errand, letter))) {
+    private void repeat(Errand errand, int round, long sinceNanos) {
+        if (round != errand.round || !errand.equals(errands.get(errand.name()))) return;
+        if (errand.reach != Reach.TAKEN && custody.runsOut(errand.item)) {
             end(errand);
             return;
         }
-        long least = errand.reach == Reach.IN_INBOX ? PATIENCE_NANOS : LEAST_PAUSE_NANOS;
-        long pauseNanos = Math.clamp((loop.nanoTime() - sinceNanos) / 3, least, LONGEST_PAUSE_NANOS);
-        errand.letter = letter;
-        if (letter != null) {
-            save(errand, letter);
-            post(errand.item.bank(), letter, Math.min(pauseNanos, PATIENCE_NANOS));
+        long ageNanos = loop.nanoTime() - sinceNanos;
+        boolean isUrgent = errand.reach == Reach.NOT_REACHED && errand.payment != Payment.INTENDED;
+        long pauseNanos = Math.clamp(ageNanos / 3, isUrgent ? LEAST_PAUSE_NANOS : PATIENCE_NANOS, LONGEST_PAUSE_NANOS);
+        loop.after(pauseNanos, () -> repeat(errand, round, sinceNanos));
+        byte[] letter = errand.letter != null ? errand.letter : load(errand);
+        if (letter == null) return;
+        save(errand, letter);
+        // Only a letter that stands for a while makes the post look for a gateway that has restarted.
+        long standingNanos = Math.min(Math.max(pauseNanos, 2 * ageNanos), PATIENCE_NANOS);
+        if (errand.payment != Payment.INTENDED && errand.reach != Reach.TAKEN)
+            post(errand.item.bank(), letter, standingNanos);
+        review(errand);
+        if (ageNanos >= RECEIVERS_HEAD_START_NANOS && errand.transfer != null) standInForRequest(errand, letter);
+    }
+
+    /// Null if it cannot be read. One that is damaged ends.
+    private byte @Nullable [] load(Errand errand) {
+        byte[] stored = spool.read(errand.item);
+        if (stored == null) return null;
+        Note.Notice notice = custody.check(errand.item, stored);
+        if (notice == null) {
+            end(errand);
+            return null;
         }
-        loop.after(pauseNanos, () -> repeat(errand, sinceNanos));
+        errand.transfer = notice.transfer();
+        errand.letter = stored;
+        return stored;
     }
 
-    /// Checks what comes from the disk. The receiver shows no message of a voided transfer, so one that is only in
-    /// doubt goes out meanwhile.
-    private boolean isSound(Errand errand, byte[] letter) {
-        if (errand.letter != null && !errand.isDoubted) return true;
-        Note.Notice notice = custody.check(errand.item, letter);
-        Note.Paid paid = notice == null ? null : notice.paid();
-        if (errand.isDoubted && paid != null) lookUp(errand, paid.id());
-        return notice != null;
-    }
-
-    private void lookUp(Errand errand, UUID id) {
-        errand.isDoubted = false;
-        var _ = gateway.lookup(id, 0, KEEPING)
-                .whenComplete((found, _) -> loop.post(() -> {
-                    if (errand.isSentInThisLife) return;
-                    Answer used = found == null ? null : found.answer();
-                    errand.isDoubted =
-                            found == null || (used != null && used.status().isOpen());
-                    if (errand.isDoubted
-                            || (used != null
-                                    && (used.isApplied() || !used.status().isCertified()))) return;
-                    custody.reportVoided(errand.item);
-                    end(errand);
+    /// The request may have given up, or be lost.
+    private void standInForRequest(Errand errand, byte[] letter) {
+        boolean needsNothing =
+                errand.payment == Payment.MADE ? errand.isSafe() || errand.isAwaited() : errand.isLookingUp;
+        if (needsNothing) return;
+        Note.Notice notice = requireNonNull(custody.check(errand.item, letter));
+        if (errand.payment == Payment.MADE) {
+            seekDisk(errand, notice);
+            return;
+        }
+        errand.isLookingUp = true;
+        var _ = transfers
+                .of(notice, errand.item.bank())
+                .thenAccept(finding -> loop.post(() -> {
+                    errand.isLookingUp = false;
+                    if (errand.payment != Payment.MADE && errand.equals(errands.get(errand.name())))
+                        found(errand, notice, finding);
                 }));
+    }
+
+    private void found(Errand errand, Note.Notice notice, TransferCheck.Finding finding) {
+        long nowMs = gateway.agents().timeMillis();
+        switch (finding) {
+            case PAID -> seekDisk(send(errand.name(), notice), notice);
+            case NEVER -> dropUnpaid(errand);
+            case UNUSED -> {
+                if (errand.unusedSinceMs == 0) errand.unusedSinceMs = nowMs;
+                if (nowMs - errand.unusedSinceMs > (errand.payment == Payment.DOUBTED ? LOST_MS : UNSIGNED_MS))
+                    dropUnpaid(errand);
+            }
+            case UNKNOWN -> errand.unusedSinceMs = 0;
+        }
+    }
+
+    private void dropUnpaid(Errand errand) {
+        if (errand.payment == Payment.DOUBTED && gateway.lineage().restarts() > 0) custody.reportVoided(errand.item);
+        end(errand);
     }
 
     private void post(int bank, byte[] bytes, long standingNanos) {

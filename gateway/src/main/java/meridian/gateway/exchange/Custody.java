@@ -44,7 +44,7 @@ record Custody(Gateway gateway, Loop loop, Spool spool) {
     }
 
     void reportVoided(Item item) {
-        log(Level.WARNING, item, "is dropped, since a restart ceremony has voided its transfer");
+        log(Level.WARNING, item, "is dropped, since its transfer was not made or a restart ceremony has voided it");
     }
 
     private void log(Level level, Item item, String what) {

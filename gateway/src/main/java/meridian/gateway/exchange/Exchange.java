@@ -100,6 +100,11 @@ public final class Exchange {
         });
     }
 
+    /// The spool has got messages back from the backup store.
+    void takeUpRestored() {
+        loop.post(courier::start);
+    }
+
     /// The last call on its loop. It completes once all is on disk.
     CompletableFuture<?> end() {
         calls.end();

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -17,9 +18,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.client.host.HostedGateway;
+import meridian.client.store.BackupSettings;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.port.Loop;
+import meridian.transport.io.Addresses;
 import meridian.transport.loop.ThreadLoop;
 
 /// Runs the [Lives] of one bank's [Exchange] on real threads and files. Until the first, the bank has no thread,
@@ -27,6 +31,8 @@ import meridian.transport.loop.ThreadLoop;
 public final class ExchangeHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ExchangeHost.class.getName());
     private static final Duration CLOSING = Duration.ofSeconds(2);
+    private static final Executor IN_A_MINUTE =
+            CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES, LetterShelf.CALLERS);
 
     /// Shared by all the banks of a process, and each made when one first needs it.
     private static final Map<Integer, Loop> THREADS = new ConcurrentHashMap<>();
@@ -49,23 +55,30 @@ public final class ExchangeHost implements AutoCloseable {
     private final Path formerFolder;
 
     private final Spool spool;
+    private final LetterShelf shelf;
     private final SaltKeys keys;
     private final Supplier<Translator> translator;
     private final Lives lives;
     private final AtomicLong sentRunOut = new AtomicLong();
     private final AtomicLong receivedRunOut = new AtomicLong();
+    private volatile boolean isClosed;
 
-    /// For the gateway with this data folder.
-    public ExchangeHost(Gateway gateway, Path data, SaltKeys keys, Supplier<Translator> translator) {
-        this.gateway = gateway;
+    public ExchangeHost(HostedGateway hosted, SaltKeys keys, Supplier<Translator> translator) {
+        gateway = hosted.gateway();
+        Path data = hosted.dataFolder();
         this.keys = keys;
         this.translator = translator;
         String whose = gateway.genesis().hash() + "-" + gateway.bank();
         folder = data.resolve("credits.2-" + whose);
         formerFolder = data.resolve("credits.1-" + whose);
+
+        BackupSettings backups = hosted.backupSettings();
+        shelf = new LetterShelf(
+                backups.store(), "letters/" + whose, keys, () -> isOnOneMachine() || !backups.sharesDiskWith(data));
         spool = new FolderSpool(
                 data.resolve("letters.1-" + whose),
                 data.resolve("inbox-mark.1-" + whose),
+                shelf,
                 side -> (side == Spool.Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet(),
                 bank -> bank != gateway.bank() && HOSTED.contains(bank));
         HOSTED.add(gateway.bank());
@@ -77,12 +90,34 @@ public final class ExchangeHost implements AutoCloseable {
         lives.awaitKnock();
         boolean isUpgraded = Files.exists(formerFolder);
         if (isUpgraded) retire(formerFolder, spool);
-        if (isUpgraded
-                || Files.exists(folder)
-                || !spool.items(Spool.Side.PAID).isEmpty()
-                || !spool.items(Spool.Side.TO).isEmpty()) {
+        if (isUpgraded || Files.exists(folder) || mayHaveErrands()) {
             var _ = exchange();
         }
+        LetterShelf.CALLERS.execute(this::restore);
+    }
+
+    private boolean mayHaveErrands() {
+        try {
+            return !spool.items(Spool.Side.PAID).isEmpty()
+                    || !spool.items(Spool.Side.TO).isEmpty();
+        } catch (UncheckedIOException _) {
+            return true;
+        }
+    }
+
+    private void restore() {
+        if (isClosed) return;
+        boolean isDone = shelf.restore(spool, () -> {
+            if (!isClosed) exchange().takeUpRestored();
+        });
+        if (!isDone) IN_A_MINUTE.execute(this::restore);
+    }
+
+    /// Such a ledger has no second disk even for its blocks, so there a folder stands for one.
+    private boolean isOnOneMachine() {
+        return gateway.roster().nodes().stream()
+                .map(node -> Addresses.resolve(node.address()).getAddress())
+                .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
     /// Its position was that of the oldest credit that the bank's system had yet to take. If none has reached

@@ -1,6 +1,7 @@
 package meridian.gateway.exchange;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -29,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and its callers try
 /// again.
-record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut, IntPredicate isNeighbour) implements Spool {
+record FolderSpool(Path folder, Path markFile, LetterShelf shelf, Consumer<Side> runOut, IntPredicate isNeighbour)
+        implements Spool {
     private static final System.Logger LOG = System.getLogger(FolderSpool.class.getName());
     private static final Pattern NAME =
-            Pattern.compile("([A-Z]+)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
+            Pattern.compile("(TO|PAID|FROM)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
 
     /// So that no loop waits for a sync. They serve all the banks of a process, and one item always has the same.
     private static final List<Executor> WRITERS = Stream.<Executor>generate(() -> Executors.newSingleThreadExecutor(
@@ -46,15 +48,12 @@ record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut, IntPredica
         var items = new ArrayList<Item>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.toList()) {
-                Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
-                if (!name.matches() || !name.group(1).equals(side.name())) continue;
-                var ref = new Ticket.Ref(
-                        HexFormat.fromHexDigitsToLong(name.group(4)), HexFormat.fromHexDigitsToLong(name.group(5)));
-                int bytes = (int) file.toFile().length();
-                items.add(new Item(side, Integer.parseInt(name.group(2)), ref, Long.parseLong(name.group(3)), bytes));
+                Item item = itemNamed(
+                        String.valueOf(file.getFileName()), (int) file.toFile().length());
+                if (item != null && item.side() == side) items.add(item);
             }
         } catch (IOException e) {
-            report("list", e);
+            throw new UncheckedIOException("cannot list the waiting messages in " + folder, e);
         }
         items.sort(Comparator.comparingLong(Item::madeMs));
         return items;
@@ -63,6 +62,11 @@ record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut, IntPredica
     @Override
     public CompletableFuture<Boolean> put(Item item, byte[] letter) {
         return CompletableFuture.supplyAsync(() -> write(fileOf(item), letter), writerOf(item));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> shelve(Item item, byte[] letter) {
+        return shelf.put(item, letter);
     }
 
     @Override
@@ -79,6 +83,7 @@ record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut, IntPredica
 
     @Override
     public void remove(Item item) {
+        shelf.remove(item);
         writerOf(item).execute(() -> {
             try {
                 Files.deleteIfExists(fileOf(item));
@@ -137,7 +142,25 @@ record FolderSpool(Path folder, Path markFile, Consumer<Side> runOut, IntPredica
     }
 
     private Path fileOf(Item item) {
-        return folder.resolve(item.side() + "-" + item.bank() + "-" + item.madeMs() + "-" + item.ref());
+        return folder.resolve(nameOf(item));
+    }
+
+    static String nameOf(Item item) {
+        return item.side() + "-" + item.bank() + "-" + item.madeMs() + "-" + item.ref();
+    }
+
+    /// Null if that is no message's name.
+    static @Nullable Item itemNamed(String text, int bytes) {
+        Matcher name = NAME.matcher(text);
+        if (!name.matches()) return null;
+        var ref = new Ticket.Ref(
+                HexFormat.fromHexDigitsToLong(name.group(4)), HexFormat.fromHexDigitsToLong(name.group(5)));
+        return new Item(
+                Side.valueOf(name.group(1)),
+                Integer.parseInt(name.group(2)),
+                ref,
+                Long.parseLong(name.group(3)),
+                bytes);
     }
 
     private static Executor writerOf(Item item) {

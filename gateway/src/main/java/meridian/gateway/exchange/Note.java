@@ -102,6 +102,11 @@ sealed interface Note extends Writable {
             return new Notice(in.optional(Paid::read), new Bytes(in.bytes(in.remaining())));
         }
 
+        @Nullable
+        UUID transfer() {
+            return paid == null ? null : paid.id();
+        }
+
         Ticket.Ref ref(int sender) {
             Hash hash = Sha256.of("notice-ref/1", out -> out.u16(sender).put(this));
             return new Ticket.Ref(hash.a(), hash.b());

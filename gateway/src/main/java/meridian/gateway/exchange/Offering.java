@@ -116,7 +116,10 @@ record Offering(
                     .thenComposeAsync(
                             isKnown -> isKnown ? hear(terms, draft, offer) : Offers.nothing(Obstacle.UNDER_WAY),
                             loop::post)
-                    .thenApply(heard -> decide(position, pay, heard));
+                    .thenApply(heard -> decide(position, pay, heard))
+                    .thenCompose(decision -> isShownFirst
+                            ? completedFuture(decision)
+                            : courier.before(decision, seal, null, cuttings.get(position)));
         }
 
         long latestMs(int position) {

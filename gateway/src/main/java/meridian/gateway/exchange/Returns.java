@@ -127,9 +127,9 @@ final class Returns {
         private CompletableFuture<Settlement> settle(Optional<Obstacle> obstacle) {
             String bank = gateway.roster().nameOfBank(gateway.bank());
             Instruction instruction = sent.instruction(bank, credit, amount, obstacle.orElse(null));
+            var unasked = new Asking.Nobody((transfer, seal) -> courier.before(transfer, seal, original, cutting));
             return request.settler
-                    .askAndSettle(
-                            List.of(instruction), Asking.NOBODY, request.await, timeLeft(), new CompletableFuture<>())
+                    .askAndSettle(List.of(instruction), unasked, request.await, timeLeft(), new CompletableFuture<>())
                     .thenApply(List::getFirst);
         }
 

@@ -26,16 +26,19 @@ public interface Spool {
     /// The place in the feed below which the bank's system has acknowledged every credit.
     record Mark(long height, int index, int restarts) {}
 
-    /// The oldest comes first.
+    /// The oldest comes first. A failure is thrown, so that the life ends and the next one tries again.
     List<Item> items(Side side);
 
     /// Completes on any thread, with whether it would now survive a power cut.
     CompletableFuture<Boolean> put(Item item, byte[] letter);
 
+    /// Puts a copy in the backup store, and completes like [#put]. It is false too if that is no other disk.
+    CompletableFuture<Boolean> shelve(Item item, byte[] letter);
+
     /// Null if it cannot be read just now, and empty if it is gone.
     byte @Nullable [] read(Item item);
 
-    /// It follows any [#put] of that item. A crash may undo it.
+    /// It follows any [#put] or [#shelve] of that item. A crash may undo it.
     void remove(Item item);
 
     /// Whether a gateway of that bank runs in this process, so that its copy may be on this same disk.

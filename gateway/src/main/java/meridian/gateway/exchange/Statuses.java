@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.Reasons;
 import meridian.client.core.Gateway;
+import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
@@ -20,9 +21,11 @@ import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.StatusRequest.Sides;
+import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +84,9 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
         }
 
         CompletableFuture<List<Leg>> settledUnder(List<UUID> ids, boolean isTxId) {
-            CompletableFuture<List<Leg>> inFeed =
-                    sides.mayBeOthers() || isTxId ? originals.inFeed(ids, isTxId, timeout) : completedFuture(List.of());
+            CompletableFuture<List<Leg>> inFeed = sides.mayBeOthers() || isTxId
+                    ? originals.inFeed(ids, isTxId, timeout).thenCompose(this::withOwnLookedUp)
+                    : completedFuture(List.of());
             return ownUnder(ids)
                     .thenCombine(inFeed, (own, others) -> between(Stream.concat(own.stream(), others.stream())));
         }
@@ -94,13 +98,38 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
 
         private CompletableFuture<List<Leg>> ownUnder(List<UUID> ids) {
             return settler.firstStored(sides.mayBeOwn() ? ids : List.of(), timeout)
-                    .thenApply(found -> found.stream()
-                            .map(own -> Leg.of(own, StatusRequest.verdictOf(own, settler.keys()), bank))
-                            .toList())
+                    .thenCompose(found -> found.map(
+                                    own -> verdictOf(own).thenApply(verdict -> List.of(Leg.of(own, verdict, bank))))
+                            .orElse(completedFuture(List.of())))
                     .exceptionallyCompose(
                             failure -> Settler.whyStillOpen(failure).equals(Optional.of(Reasons.ID_EXPIRED))
                                     ? completedFuture(List.of(Leg.ofForgotten(bank, ids.getFirst())))
                                     : failedFuture(failure));
+        }
+
+        /// Its sender stops at `ACSC`, and only a resend could bring back a message that is lost.
+        private CompletableFuture<Verdict> verdictOf(Stored own) {
+            Verdict verdict = StatusRequest.verdictOf(own, settler.keys());
+            boolean hasMessage = own.outcome().isApplied()
+                    && own.operation() instanceof Operation.Transfer paid
+                    && IdentifierCheck.announcesMessage(paid.reference());
+            if (!hasMessage) return completedFuture(verdict);
+            return new KeptMarks(gateway)
+                    .isSet(own.id(), timeout)
+                    .thenApply(isKept -> isKept ? verdict : Verdict.pending(Courier.NOT_SAVED));
+        }
+
+        /// The feed does not show whether a message is safe.
+        private CompletableFuture<List<Leg>> withOwnLookedUp(List<Leg> inFeed) {
+            List<Leg> own = inFeed.stream()
+                    .filter(leg -> leg.payer() == bank && leg.doubt() == null)
+                    .toList();
+            CompletableFuture<List<Leg>> all = completedFuture(inFeed);
+            for (Leg leg : own)
+                all = all.thenCombine(
+                        ownUnder(List.of(leg.id())),
+                        (rest, one) -> Leg.distinct(Stream.concat(one.stream(), rest.stream())));
+            return all;
         }
 
         /// A cancel may be that of the leg onward, while the leg to this bank is on offer at another of its

@@ -12,9 +12,12 @@ import meridian.protocol.operation.SealNames;
 
 /// Two bytes of a long seal for each of a transaction's `InstrId`, `EndToEndId` and `TxId`. By them any gateway of
 /// either bank can tell whether a message quotes that payment's, with no copy of the payment. The `MsgId` has none,
-/// since a resend may change it. The first bit of all says whether it is a pacs.009.
+/// since a resend may change it. The first bit of all is set for a pacs.009. A return has that bit, and zero for its
+/// `InstrId`.
 public final class IdentifierCheck {
     private static final int AT = SealNames.NAMES_AT - SealNames.CHECK_BYTES;
+
+    private static final short OF_A_RETURN = Short.MIN_VALUE;
 
     private IdentifierCheck() {}
 
@@ -25,7 +28,15 @@ public final class IdentifierCheck {
         for (String name : List.of(identity.instructionId(), identity.endToEndId(), identity.transactionId()))
             bytes.putShort(checkOf(id, name));
         if (isBankTransfer) bytes.put(AT, (byte) (bytes.get(AT) | Byte.MIN_VALUE));
+        if (identity.isReturn()) bytes.putShort(AT, OF_A_RETURN);
         return Reference.of(bytes.array());
+    }
+
+    /// Whether a transfer's long seal is that of a return or a pacs.009, whose message follows it.
+    public static boolean announcesMessage(Reference stored) {
+        return stored.isLongSeal()
+                && Seal.isAccepted(stored)
+                && ByteBuffer.wrap(stored.bytes()).getShort(AT) < 0;
     }
 
     /// Whether it gives anything that can be checked.
@@ -37,6 +48,7 @@ public final class IdentifierCheck {
     public static boolean allows(Original quoted, UUID id, Reference stored) {
         var bytes = ByteBuffer.wrap(stored.bytes());
         if (!stored.isLongSeal() || bytes.getShort(AT) == 0) return true;
+        if (givesAType(quoted) && bytes.getShort(AT) == OF_A_RETURN) return false;
         if (givesAType(quoted) && Kind.BANK_TRANSFER.mayBe(quoted.type()) != (bytes.get(AT) < 0)) return false;
         bytes.position(AT);
         for (String name : namesIn(quoted.references())) {

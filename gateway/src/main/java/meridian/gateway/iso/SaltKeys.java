@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
@@ -76,6 +77,15 @@ public final class SaltKeys {
                 return Sha256.of("offer-voucher/1", out -> out.put(key.secret).put(terms));
         }
         return null;
+    }
+
+    /// One for each secret, to encrypt the copy of a message that has this name. The first is that of new ones.
+    public List<Hash> keysOfCopy(String name) {
+        return Stream.concat(Stream.of(sealing), keys.stream())
+                .distinct()
+                .map(key ->
+                        Sha256.of("shelved-letter/1", out -> out.put(key.secret).text(name)))
+                .toList();
     }
 
     /// It needs no content, so the bank can read a payee's reason with the message no longer at hand. It is 0 if the

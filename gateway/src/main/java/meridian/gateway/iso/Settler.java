@@ -62,7 +62,7 @@ public record Settler(
     /// has, and goes on until the timeout.
     public CompletableFuture<List<Settlement>> askAndSettle(
             List<Instruction> instructions, Asking asking, Await await, Duration timeout, CompletionStage<?> patience) {
-        boolean makesOffers = !asking.equals(Asking.NOBODY);
+        boolean makesOffers = !(asking instanceof Asking.Nobody);
         var begun = new AtomicReference<Attempt>();
         CompletableFuture<List<Settlement>> answer = completedFuture(instructions)
                 .thenCompose(all -> run(all, Rejecting.ALL, makesOffers, await, timeout, attempt -> {

@@ -11,6 +11,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import meridian.gateway.iso.SaltKeys;
+import meridian.protocol.crypto.Hash;
+import meridian.transport.process.FolderStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class InboxMarkTest {
     private static Spool spoolIn(Path data) {
-        return new FolderSpool(data.resolve("letters"), data.resolve("mark"), _ -> {}, _ -> false);
+        var shelf = new LetterShelf(
+                FolderStore.madeOnDemand(data.resolve("store")),
+                "letters",
+                new SaltKeys(List.of(Hash.ZERO)),
+                () -> true);
+        return new FolderSpool(data.resolve("letters"), data.resolve("mark"), shelf, _ -> {}, _ -> false);
     }
 
     @ParameterizedTest

@@ -28,6 +28,7 @@ import meridian.gateway.exchange.FateStore;
 import meridian.gateway.exchange.Lives;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
+import meridian.gateway.iso.BookkeepingIds;
 import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Investigation;
@@ -123,6 +124,9 @@ public final class BankSystems {
     /// The ids of returns.
     private final Set<Offer> returned = new HashSet<>();
 
+    /// The ids that gateways use for their own bookkeeping.
+    private final Set<Offer> marks = new HashSet<>();
+
     private final Map<String, Life> lives = new HashMap<>();
     private final Map<String, Hash> ownSecrets = new HashMap<>();
     private final Map<PublicKey, UUID> deposits = new HashMap<>();
@@ -143,6 +147,7 @@ public final class BankSystems {
                 var used = new Offer(bank, operation.id());
                 if (!agreement.wasMade(used)
                         && !returned.contains(used)
+                        && !marks.contains(used)
                         && !pointsToAPayment(bank, operation)
                         && !claimsAReturn(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
@@ -224,6 +229,7 @@ public final class BankSystems {
             Duration timeout,
             Consumer<Pacs002.Entry> then) {
         agreement.made(offer);
+        marks.add(new Offer(offer.payer(), BookkeepingIds.ofKeptMessage(offer.id())));
         Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1).recast();
         if (Kind.of(posted.document().messages().getFirst().version()) == Kind.BANK_TRANSFER) agreement.accepted(offer);
         call(
@@ -263,6 +269,7 @@ public final class BankSystems {
         List<Return> returns = Return.allIn(posted, genesis.roster());
         UUID id = returns.getFirst().id();
         returned.add(new Offer(part.bank(), id));
+        marks.add(new Offer(part.bank(), BookkeepingIds.ofKeptMessage(id)));
         restitution.sent(part, id, agreement.isKnownToBePaid(part.original()));
         call(
                 gateway,
@@ -289,9 +296,23 @@ public final class BankSystems {
 
     /// Sends a pacs.028 from either bank. `then` gets `PDNG` if the gateway cannot tell.
     public void askStatus(SimGateway gateway, Offer offer, Duration timeout, Consumer<Verdict> then) {
-        String pacs028 =
-                "<FIToFIPmtStsReq><TxInf><OrgnlUETR>%s</OrgnlUETR><InstdAgt>%s</InstdAgt></TxInf></FIToFIPmtStsReq>"
-                        .formatted(offer.id(), agent(offer.payer()));
+        String quote = "<OrgnlUETR>%s</OrgnlUETR><InstdAgt>%s</InstdAgt>".formatted(offer.id(), agent(offer.payer()));
+        askStatus(gateway, quote, timeout, verdict -> {
+            heard("bank that asked", offer, verdict);
+            then.accept(verdict);
+        });
+    }
+
+    /// The same for a return, from its sender.
+    public void askStatus(SimGateway gateway, Part part, Duration timeout, Consumer<Verdict> then) {
+        String quote =
+                "<OrgnlGrpInf><OrgnlMsgNmId>pacs.004</OrgnlMsgNmId></OrgnlGrpInf><OrgnlTxId>%s</OrgnlTxId><OrgnlUETR>%s</OrgnlUETR>"
+                        .formatted(part.name(), part.original().id());
+        askStatus(gateway, quote, timeout, then);
+    }
+
+    private void askStatus(SimGateway gateway, String quote, Duration timeout, Consumer<Verdict> then) {
+        String pacs028 = "<FIToFIPmtStsReq><TxInf>" + quote + "</TxInf></FIToFIPmtStsReq>";
         var message = Pacs008.readAndKeep(pacs028.getBytes(UTF_8), null, 1)
                 .others()
                 .getFirst()
@@ -305,10 +326,7 @@ public final class BankSystems {
                         .exceptionallyCompose(failure -> failure.getCause() instanceof UnavailableException
                                 ? completedFuture(Verdict.pending("unavailable"))
                                 : failedFuture(failure)),
-                verdict -> {
-                    heard("bank that asked", offer, verdict);
-                    then.accept(verdict);
-                });
+                then);
     }
 
     /// Sends a camt.056.

@@ -85,6 +85,12 @@ public final class SimSpool implements Spool {
         return CompletableFuture.completedFuture(!isFailing);
     }
 
+    /// As with a backup store on the same disk.
+    @Override
+    public CompletableFuture<Boolean> shelve(Item item, byte[] letter) {
+        return CompletableFuture.completedFuture(false);
+    }
+
     @Override
     public byte @Nullable [] read(Item item) {
         return isFailing ? null : letters.getOrDefault(item, new byte[0]);

@@ -77,7 +77,11 @@ class SpareAnswersTest {
 
         List<Settlement> said = bank.awaitRead(_ -> settler()
                 .askAndSettle(
-                        List.of(announcement), Asking.NOBODY, Await.DEFAULT, ofSeconds(2), new CompletableFuture<>()));
+                        List.of(announcement),
+                        new Asking.Nobody((decision, _) -> CompletableFuture.completedFuture(decision)),
+                        Await.DEFAULT,
+                        ofSeconds(2),
+                        new CompletableFuture<>()));
 
         assertTrue(said.getFirst().answer().status().isCertified(), said::toString);
         assertTrue(said.getFirst().warning().contains("already applied"), said::toString);

@@ -8,21 +8,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Verdict;
-import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
 import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
-import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
 
-/// Accepted offers that still wait, or are rejected, with no need, and a message that is not sent.
+/// Accepted offers that still wait, or are rejected, with no need.
 class KnownOffersTest {
     private final Correspondents banks = new Correspondents();
     private final Consortium consortium = banks.consortium;
@@ -54,27 +51,6 @@ class KnownOffersTest {
         consortium.await("the takeover", () -> spare.takeovers() > 0);
 
         assertPaidAtOnceAt(spare);
-    }
-
-    @Test
-    @KnownBug("its message never came")
-    void aReturnThatIsPaidAfterALongOutageIsToldWithoutAResend() {
-        var part = new Part(PAYEE, banks.paid(10), "R", 4);
-        var signed = new HashSet<Hash>();
-        consortium.network().tap((_, message) -> {
-            if (message instanceof ClientMessage.Submit(var batch)
-                    && batch.header().bank() == PAYEE) signed.add(batch.hash());
-        });
-        var _ = banks.systems.giveBack(banks.payee, part, ofSeconds(1), _ -> {});
-        consortium.await("its claim and its transfer", () -> signed.size() == 2);
-        consortium.members().forEach(SimNode::pause);
-        consortium.runFor(ofSeconds(35));
-        consortium.members().forEach(SimNode::resume);
-        consortium.runFor(ofSeconds(15));
-        var told = banks.take(banks.payer);
-        assertTrue(told.contains("ACSC 4"));
-
-        ExpectedFailure.promise(() -> assertTrue(told.contains("pacs.004 4"), "its message never came"));
     }
 
     private SimGateway warmPayee() {

@@ -1,6 +1,7 @@
 package meridian.testkit.scenario;
 
 import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.scenario.Correspondents.LONG;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
@@ -18,16 +19,23 @@ import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Operations;
 import meridian.testkit.invariant.Agreement.Offer;
+import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
+import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// Only an acknowledgement ends a message.
 class MessageLifeTest {
+    private static final Verdict NOT_SAVED = Verdict.pending("message_not_saved");
+
     private final Correspondents banks = new Correspondents();
     private final Consortium consortium = banks.consortium;
     private final SimGateway payer = banks.payer;
@@ -148,6 +156,92 @@ class MessageLifeTest {
         banks.restart(payer);
 
         assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+    }
+
+    @Test
+    void withNoSpareItIsFinalOnlyOnceItIsTaken() {
+        Offer original = banks.paid(10);
+        payee.spool().shareWith(0);
+        assertEquals(NOT_SAVED, banks.giveBack(original, 4));
+        assertEquals(NOT_SAVED, statusOfReturn(original));
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+        assertEquals(Verdict.PAID, statusOfReturn(original));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReturnThatIsPaidAfterALongOutageIsToldWithoutAResend(boolean isGatewayKilled) {
+        Offer original = banks.paid(10);
+        var _ = banks.systems.giveBack(payee, new Part(PAYEE, original, "R", 4), ofSeconds(1), _ -> {});
+        awaitTransferOf(PAYEE);
+        consortium.members().forEach(SimNode::pause);
+        consortium.runFor(ofSeconds(35));
+        if (isGatewayKilled) payee.kill();
+        consortium.members().forEach(SimNode::resume);
+        consortium.runFor(ofSeconds(30));
+        if (isGatewayKilled) banks.restart(payee);
+        assertEquals(Verdict.PAID, statusOfReturn(original));
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+    }
+
+    @Test
+    void soIsATransferWhoseGatewayIsKilledAsItSigns() {
+        Offer offer = Correspondents.offerOf(10);
+        banks.systems.resume(payee);
+        banks.systems.send(payer, offer, banks.systems.pacs009(offer, PAYEE, 10), LONG, _ -> {});
+        awaitTransferOf(0);
+        payer.pause();
+        consortium.await("the payment", () -> banks.systems.agreement().isPaid(offer));
+        banks.restart(payer);
+        assertEquals(List.of("ACSC 10", "pacs.009 10"), banks.take(payee));
+    }
+
+    @Test
+    void aStatusRequestNeverEndsAReturnWhoseMessageIsLostAndNeverTakesThatEndBack() {
+        Offer original = banks.paid(10);
+        payer.kill();
+        assertEquals(NOT_SAVED, banks.giveBack(original, 4));
+        payee.wipe();
+        List.of(payer, payee).forEach(banks::restart);
+        assertEquals(NOT_SAVED, statusOfReturn(original));
+
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+        payer.kill();
+        payee.wipe();
+        banks.restart(payee);
+        assertEquals(Verdict.PAID, statusOfReturn(original));
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+    }
+
+    @Test
+    void theMessageOfATransferThatIsDeclinedOrNeverMadeIsDroppedUnseen() {
+        Offer tooLarge = Correspondents.offerOf(1);
+        Offer original = banks.paid(10);
+        var _ = banks.take(payee);
+        assertEquals(
+                "AM04",
+                banks.send(payer, tooLarge, banks.systems.pacs009(tooLarge, PAYEE, 1L << 50))
+                        .code());
+
+        var _ = banks.systems.giveBack(payee, new Part(PAYEE, original, "R", 4), LONG, _ -> {});
+        consortium.await("its message", () -> payee.spool().size() > 0);
+        banks.restart(payee);
+        consortium.runFor(ofMinutes(2));
+        assertEquals(List.of(), banks.take(payer));
+        assertEquals(0, payer.spool().size() + payee.spool().size());
+    }
+
+    private void awaitTransferOf(int bank) {
+        var signed = new ArrayList<Operation>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.Submit(var batch)
+                    && batch.header().bank() == bank) signed.addAll(Operations.unpack(bank, batch.operations()));
+        });
+        consortium.await("its transfer", () -> signed.stream().anyMatch(Operation.Transfer.class::isInstance));
+    }
+
+    private Verdict statusOfReturn(Offer original) {
+        return banks.await(then -> banks.systems.askStatus(payee, new Part(PAYEE, original, "R", 4), LONG, then));
     }
 
     @Test

@@ -1,0 +1,14 @@
+package meridian.gateway.iso;
+
+import java.util.UUID;
+import meridian.protocol.crypto.Sha256;
+
+/// The ids of the cancels by which a bank's gateways tell each other, and their successors, what no disk may lose.
+public final class BookkeepingIds {
+    private BookkeepingIds() {}
+
+    /// Is used once the message of this transfer is safe.
+    public static UUID ofKeptMessage(UUID transfer) {
+        return Ids.derived(Sha256.of("kept-message/1", out -> out.text(transfer.toString())));
+    }
+}
