@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.NoBlocks;
@@ -40,6 +41,7 @@ final class Backfill {
     private final RunVerifier verifier;
     private final Keeper keeper;
     private final BooleanSupplier mayRun;
+    private final Predicate<Peer.Node> isSilent;
     private final Shunned shunned;
     private @Nullable Request request;
     private boolean pausing;
@@ -49,13 +51,14 @@ final class Backfill {
     /// This node's own COMMITs on blocks that the log lacks: at most one for each state transfer. On the storage loop.
     private final Set<Commit> signed = new LinkedHashSet<>();
 
-    Backfill(Context context, Loop loop, Keeper keeper, BooleanSupplier mayRun) {
+    Backfill(Context context, Loop loop, Keeper keeper, BooleanSupplier mayRun, Predicate<Peer.Node> isSilent) {
         this.context = context;
         this.loop = loop;
         this.store = context.follower().blocks();
         this.verifier = new RunVerifier(context);
         this.keeper = keeper;
         this.mayRun = mayRun;
+        this.isSilent = isSilent;
         this.shunned = new Shunned(loop, context.patienceNanos());
     }
 
@@ -94,8 +97,14 @@ final class Backfill {
     }
 
     void tick() {
-        if (request != null && loop.nanoTime() - request.nanos() > TIMEOUT_PATIENCES * context.patienceNanos()) fail();
+        if (request != null && isLost(request)) fail();
         ask();
+    }
+
+    /// A member may need these blocks to vote again, so it does not wait out a peer that has stopped.
+    private boolean isLost(Request asked) {
+        return isSilent.test(asked.peer())
+                || loop.nanoTime() - asked.nanos() > TIMEOUT_PATIENCES * context.patienceNanos();
     }
 
     void onBlocks(Peer.Node from, Blocks message) {

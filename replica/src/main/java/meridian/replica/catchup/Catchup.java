@@ -110,7 +110,11 @@ public final class Catchup implements Part {
         challenges = new Challenges(context, loop);
         keeper = new Keeper(context, identity, formerKeys, challenges);
         backfill = new Backfill(
-                context, loop, keeper, () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks());
+                context,
+                loop,
+                keeper,
+                () -> isCurrent() && participation.hasSlack() && keeper.hasRoomForOldBlocks(),
+                participation::hasFallenSilent);
         lineage = new Lineage(context);
         traceServer = new TraceServer(context);
         transfer = new StateTransfer(context, fetcher, lineage, voting);

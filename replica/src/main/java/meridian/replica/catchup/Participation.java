@@ -17,6 +17,9 @@ final class Participation {
     private static final System.Logger LOG = System.getLogger(Participation.class.getName());
     private static final Duration LOOK_INTERVAL = Duration.ofNanos(Stance.TRAILING_NANOS / 3);
 
+    /// When a member's last heartbeat came, and how long after the one before.
+    private record Pulse(long nanos, long gapNanos) {}
+
     private final Context context;
     private final Loop loop;
     private final BlockFetcher fetcher;
@@ -26,6 +29,7 @@ final class Participation {
     /// The certified height in each member's last heartbeat. A member's own certificates wait in its own queues.
     private final Map<Peer.Node, Long> claims = new ConcurrentHashMap<>();
 
+    private final Map<Peer.Node, Pulse> pulses = new ConcurrentHashMap<>();
     private final AtomicBoolean isLookPlanned = new AtomicBoolean();
     private volatile boolean isAside;
     private volatile boolean listens = true;
@@ -48,6 +52,12 @@ final class Participation {
         return listens;
     }
 
+    /// Whether it is a member that has missed a few heartbeats.
+    boolean hasFallenSilent(Peer.Node peer) {
+        Pulse last = pulses.get(peer);
+        return last != null && loop.nanoTime() - last.nanos() > Math.max(Stance.TRAILING_NANOS, 3 * last.gapNanos());
+    }
+
     boolean hasSlack() {
         return stance.hasSlack(loop.nanoTime());
     }
@@ -59,6 +69,8 @@ final class Participation {
         if (seat == Committee.NO_SEAT) return;
         long certifiedHeight = heartbeat.certifiedHeight();
         claims.put(peer, certifiedHeight);
+        long nowNanos = loop.nanoTime();
+        pulses.compute(peer, (_, last) -> new Pulse(nowNanos, last == null ? 0 : nowNanos - last.nanos()));
         if (certifiedHeight - context.status().executedHeight() > Stance.FEW_BLOCKS && voting.isStrained()) lookSoon();
     }
 
@@ -99,6 +111,7 @@ final class Participation {
     /// What f+1 members claim, of whom one is honest.
     private long claimedHeight() {
         claims.keySet().removeIf(peer -> !context.isInOffice(peer));
+        pulses.keySet().retainAll(claims.keySet());
         long[] heights = claims.values().stream().mapToLong(h -> h).sorted().toArray();
         return heights.length > context.faults() ? heights[heights.length - 1 - context.faults()] : 0;
     }

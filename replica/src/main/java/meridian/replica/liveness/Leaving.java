@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Leaving {
     private final Timing timing;
     private boolean hasBegun;
+    private boolean hasOutlastedAView;
     private @Nullable Long freeNanos;
 
     public Leaving(Timing timing) {
@@ -20,6 +21,15 @@ public final class Leaving {
 
     public boolean hasBegun() {
         return hasBegun;
+    }
+
+    public void viewEnded() {
+        hasOutlastedAView = hasBegun;
+    }
+
+    /// A stop ends one view at most. Members that still do not vote in the next would not in any other.
+    public boolean mayEndAView() {
+        return hasBegun && !hasOutlastedAView;
     }
 
     /// Whether the others will not miss it. The leader may learn that a quorum skips it a heartbeat later than it does,

@@ -73,12 +73,17 @@ public final class Obligations {
         farthestNanos = roundTripNanos;
     }
 
+    /// How long the block that is being timed has been due.
+    public long awaitedNanos(long nowNanos) {
+        return nowNanos - awaitedSinceNanos;
+    }
+
     /// The opener may enter its view a trip after this node, and its first block brings all that has waited
     /// meanwhile.
     public Doubt overdue(long nowNanos) {
         long openingNanos =
                 awaitsFirstBlock ? Math.min(2 * timeouts.roundTripNanos(), timing.nanos(Span.LOAD_ALLOWANCE)) : 0;
-        return nowNanos - awaitedSinceNanos > timeouts.blockNanos(nowNanos) + openingNanos ? Doubt.STALLED : Doubt.NONE;
+        return awaitedNanos(nowNanos) > timeouts.blockNanos(nowNanos) + openingNanos ? Doubt.STALLED : Doubt.NONE;
     }
 
     /// Times the leader and never a bank: it is blamed only for a batch that is next in its chain and that this
@@ -89,7 +94,8 @@ public final class Obligations {
         boolean mayBeFull = load.mayFillAWindow(nowNanos);
         long timeoutNanos = timeouts.answerNanos(nowNanos);
         long relayNanos = relayNanos(timeoutNanos);
-        long owedNanos = Math.min(timeoutNanos / 2 + load.allowanceNanos(nowNanos), 2 * timeoutNanos);
+        long owedNanos = Math.min(timeoutNanos / 2 + load.allowanceNanos(nowNanos), 2 * timeoutNanos)
+                + timeouts.slowVotersNanos();
         var relay = new ArrayList<Batch>();
         boolean withheld = false;
         BitSet waiting = pool.waitingBanks(chain.heads().byBank().size());

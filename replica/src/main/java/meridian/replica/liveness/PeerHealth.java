@@ -59,6 +59,9 @@ public final class PeerHealth {
         Long votedNanos;
 
         @Nullable
+        Long reconnectedNanos;
+
+        @Nullable
         Long demotedNanos;
     }
 
@@ -82,6 +85,7 @@ public final class PeerHealth {
         Contact contact = contacts.get(peer);
         if (contact == null) return;
         contact.heardNanos = arrivedNanos;
+        if (contact.disconnected) contact.reconnectedNanos = arrivedNanos;
         contact.disconnected = false;
         if (message instanceof ConsensusMessage.Voted || message instanceof ConsensusMessage.Proposal)
             contact.votedNanos = arrivedNanos;
@@ -108,6 +112,20 @@ public final class PeerHealth {
 
     public void disconnected(Peer.Node peer) {
         if (contacts.containsKey(peer)) contact(peer).disconnected = true;
+    }
+
+    /// Whether it has come back on a new connection since then, as after a restart.
+    public boolean hasReconnectedSince(Peer.Node peer, long sinceNanos) {
+        Long reconnectedNanos = contact(peer).reconnectedNanos;
+        return reconnectedNanos != null && reconnectedNanos - sinceNanos > 0;
+    }
+
+    public boolean hasVotedSince(Peer.Node peer, long sinceNanos) {
+        return hasVotedSince(contact(peer), sinceNanos);
+    }
+
+    private static boolean hasVotedSince(Contact contact, long sinceNanos) {
+        return contact.votedNanos != null && contact.votedNanos - sinceNanos > 0;
     }
 
     /// Its turn was slow, or has failed by its own doing.
@@ -265,7 +283,7 @@ public final class PeerHealth {
     /// Those that vote, if they are so many together with this node. A member that is only heard is in no quorum.
     private Stream<Contact> ableToMake(int members, long nowNanos) {
         List<Contact> voting = lively(nowNanos)
-                .filter(contact -> contact.votedNanos != null && nowNanos - contact.votedNanos < VOTING_NANOS)
+                .filter(contact -> hasVotedSince(contact, nowNanos - VOTING_NANOS))
                 .toList();
         return voting.size() + 1 >= members ? voting.stream() : lively(nowNanos);
     }

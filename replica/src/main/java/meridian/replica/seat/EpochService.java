@@ -66,6 +66,7 @@ final class EpochService {
     private final Consensus consensus;
     private final Pace pace;
     private final LockStride<Voted> stride;
+    private final Rejoining rejoining;
     private final Heartbeats heartbeats;
     private final LeaderWatch watch;
     private final Proposer proposer;
@@ -110,7 +111,8 @@ final class EpochService {
         pace = node.pace();
         pace.inherit(pace.windowBytes()); // The blocks that it was timing are void.
         stride = new LockStride<>(node.timing(), seat.committee().size(), seat.now());
-        heartbeats = new Heartbeats(seat, node, consensus, tree, guard, pace);
+        rejoining = new Rejoining(seat, guard, tree, execution, node.timing().nanos(Span.HEARTBEAT_INTERVAL));
+        heartbeats = new Heartbeats(seat, node, consensus, tree, guard, rejoining);
         watch = new LeaderWatch(
                 seat, node, consensus, tree, heartbeats, standing.membership().hasNewForms());
         proposer = new Proposer(seat, node, consensus, tree, pace, watch);
@@ -264,6 +266,7 @@ final class EpochService {
         measure(seat.now() - tickedNanos - pauseNanos);
         for (Voted voted : stride.due(seat.now()))
             consensus.receive(voted.vote().seat(), voted, seat.now());
+        rejoining.advance();
         advanceNow();
         fetcher.tick();
         watch.tick();
@@ -280,6 +283,7 @@ final class EpochService {
                 .othersSync(
                         node.health().quorumSyncNanos(committee.quorum(), tickedNanos),
                         node.health().quorumSyncNanos(committee.size(), tickedNanos));
+        node.timeouts().farthestMember(node.health().quorumRoundTripNanos(committee.size(), tickedNanos));
         node.timeouts()
                 .measured(
                         committee.faults(),
@@ -305,6 +309,7 @@ final class EpochService {
         if (!standing.roster().banks().equals(before.banks())
                 || !standing.roster().parameters().equals(before.parameters())) termsChangedNanos = nowNanos;
         consensus.executed(standing.asRoot(), block);
+        rejoining.executed(block);
         heartbeats.executed(block);
         watch.executed(
                 block,

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
-import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.ClockReading;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage;
@@ -13,7 +13,6 @@ import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.Doubt;
 import meridian.replica.consensus.BlockTree;
 import meridian.replica.consensus.Consensus;
-import meridian.replica.flow.Pace;
 import meridian.replica.liveness.Steadiness;
 import meridian.replica.liveness.Turns;
 import meridian.replica.liveness.Understudies;
@@ -29,7 +28,7 @@ final class Heartbeats {
     private final Consensus consensus;
     private final BlockTree tree;
     private final SigningGuard guard;
-    private final Pace pace;
+    private final Rejoining rejoining;
     private final Turns turns;
     private final Steadiness steadiness;
     private Doubt doubt = Doubt.NONE;
@@ -37,13 +36,14 @@ final class Heartbeats {
     private @Nullable Long trailedNanos;
     private @Nullable Long asideNanos;
 
-    Heartbeats(Seat seat, NodeState node, Consensus consensus, BlockTree tree, SigningGuard guard, Pace pace) {
+    Heartbeats(
+            Seat seat, NodeState node, Consensus consensus, BlockTree tree, SigningGuard guard, Rejoining rejoining) {
         this.seat = seat;
         this.node = node;
         this.consensus = consensus;
         this.tree = tree;
         this.guard = guard;
-        this.pace = pace;
+        this.rejoining = rejoining;
         turns = new Turns(node.timing(), seat.committee());
         steadiness = new Steadiness(
                 node.timing(), seat.committee().size(), seat.committee().quorum());
@@ -81,7 +81,7 @@ final class Heartbeats {
         turns.heard(seat.index(), skips, nowNanos);
         ClockReading reading = consensus.readClock();
         // Where all ask to be skipped, the turn goes to any that can lead.
-        int windowBytes = canLead() && hearsAQuorum() ? pace.windowBytes() : 0;
+        int windowBytes = canLead() && hearsAQuorum() ? node.pace().windowBytes() : 0;
         // The sync under way shows at once that a disk has become slow, which the average takes many views to learn.
         long syncNanos = Math.max(guard.syncs().usualNanos(), guard.syncs().runningNanos(nowNanos));
         // A vote waits in this node's queues as it does for its disk, and no other leader would get it sooner.
@@ -182,41 +182,39 @@ final class Heartbeats {
         return !hearsAQuorum() || node.leaving().isOver(isFree, node.timeouts().roundTripNanos(), nowNanos);
     }
 
-    /// Whether some member cannot lead in this view, and so perhaps cannot vote in it either.
-    boolean isAnyLeftOut() {
-        return !canLead()
-                || latest().values().stream()
-                        .anyMatch(heartbeat -> heartbeat.view() == consensus.view() && heartbeat.windowBytes() == 0);
+    /// Whether this node has a reason of its own to want another view, though the leader has done no wrong. It never
+    /// passes on another member's wish, so the [Doubts] that end a view are those of f+1 distinct members.
+    boolean wantsAnotherView(long enteredNanos) {
+        return (rejoining.hasLostTheChain() && !tree.isFarBehind())
+                || leavesTooFewVoters()
+                || (seat.now() - enteredNanos > node.timing().nanos(Span.VIEW) && !doAllTakePart(enteredNanos));
     }
 
-    /// Whether this node could vote again in another view, but not in this one.
-    boolean needsAnotherView() {
-        return hasLostTheChain() && !tree.isFarBehind();
+    /// A view outlasts its term only while this holds. A member that has restarted in it votes, but takes no turn.
+    private boolean doAllTakePart(long enteredNanos) {
+        return canLead()
+                && unableToLead()
+                        .noneMatch(peer -> !votes(peer) || node.health().hasReconnectedSince(peer, enteredNanos));
     }
 
-    /// Whether one member needs another view while another is gone, so that no certificate takes three trips.
-    boolean isAVoteMissed() {
-        return othersNeedingAnotherView() > 0
-                && IntStream.range(0, seat.committee().size())
-                        .anyMatch(member -> member != seat.index() && member != consensus.leader() && isGone(member));
+    /// Whether this node is leaving, and the rest could form a quorum only in another view. That view is quicker to
+    /// open while this node is there.
+    private boolean leavesTooFewVoters() {
+        return node.leaving().mayEndAView()
+                && unableToLead().filter(peer -> !votes(peer)).count()
+                        >= Math.max(1, seat.committee().faults());
     }
 
-    /// Whether this node is leaving, and the rest could form a quorum only in another view, as after a restart of f.
-    /// That view is quicker to open while this node is there.
-    boolean leavesTooFewVoters() {
-        return node.leaving().hasBegun()
-                && othersNeedingAnotherView() >= Math.max(1, seat.committee().faults());
+    /// The others that say so. It counts only beside what this node sees for itself.
+    private Stream<Peer.Node> unableToLead() {
+        return latest().entrySet().stream()
+                .filter(last -> last.getValue().view() == consensus.view()
+                        && last.getValue().windowBytes() == 0)
+                .map(last -> seat.peer(last.getKey()));
     }
 
-    private long othersNeedingAnotherView() {
-        return latest().values().stream()
-                .filter(heartbeat -> heartbeat.view() == consensus.view() && heartbeat.doubt() == Doubt.EXPIRED)
-                .count();
-    }
-
-    private boolean hasLostTheChain() {
-        ChainEnd backed = guard.chain();
-        return backed != null && backed.height() < tree.root().height();
+    private boolean votes(Peer.Node peer) {
+        return node.health().hasVotedSince(peer, seat.now() - node.timing().nanos(Span.TURN));
     }
 
     private boolean couldLead(int member) {
@@ -232,13 +230,13 @@ final class Heartbeats {
     void inheritWindow(int lastLeader) {
         Heartbeat last = node.health().heartbeat(seat.peer(lastLeader), seat.now());
         if (last != null && last.windowBytes() > 0)
-            pace.inherit(Math.max(last.windowBytes(), node.load().carriedBytes()));
+            node.pace().inherit(Math.max(last.windowBytes(), node.load().carriedBytes()));
     }
 
     /// Not if its key's chain has fallen below what is executed, since it cannot back a block that hands it the
     /// turn.
     boolean canLead() {
-        return guard.mayLead() && !tree.isFarBehind() && !hasLostTheChain();
+        return guard.mayLead() && !tree.isFarBehind() && !rejoining.hasLostTheChain();
     }
 
     /// One that has sent no heartbeat yet is still loading its state, and not merely cold.

@@ -133,6 +133,7 @@ final class LeaderWatch {
 
     private void ended(Doubt why, long nowNanos) {
         node.timeouts().viewChanged(nowNanos);
+        node.leaving().viewEnded();
         node.viewChanges().merge(why, 1L, Long::sum);
         if (blamed != Committee.NO_SEAT && doubts.of(seat.index(), nowNanos) != Doubt.NONE)
             node.health().demote(seat.peer(blamed), nowNanos);
@@ -375,7 +376,10 @@ final class LeaderWatch {
                 newest == null ? 0 : newest.height(),
                 newest == null ? 0 : newest.proposedNanos(),
                 seat.now());
-        raise(findDoubt(seat.now()));
+        Doubt found = findDoubt(seat.now());
+        if (found != Doubt.SILENT && !tree.isFarBehind())
+            node.timeouts().awaited(seat.peer(timed), obligations.awaitedNanos(seat.now()), seat.now());
+        raise(found);
         awaitSilence();
     }
 
@@ -399,7 +403,7 @@ final class LeaderWatch {
 
     private Doubt findDoubt(long nowNanos) {
         int leader = turn.leader();
-        if (hasExpired(nowNanos - viewNanos)) return Doubt.EXPIRED;
+        if (heartbeats.wantsAnotherView(viewNanos)) return Doubt.EXPIRED;
         Fault shown = standingFault(nowNanos);
         if (shown != null) return shown.doubt();
         if (isLeader()) return heartbeats.canLead() ? obligations.overdue(nowNanos) : Doubt.RESIGNED;
@@ -416,14 +420,6 @@ final class LeaderWatch {
                         || urges.areIgnoredFor(node.timeouts().handoverNanos(nowNanos), nowNanos)
                 ? Doubt.OUT_OF_TURN
                 : Doubt.NONE;
-    }
-
-    /// A member's word that it is left out may be a lie, so only an old view ends on that alone.
-    private boolean hasExpired(long ageNanos) {
-        return heartbeats.needsAnotherView()
-                || heartbeats.leavesTooFewVoters()
-                || (ageNanos > node.timing().nanos(Span.TURN) && heartbeats.isAVoteMissed())
-                || (ageNanos > node.timing().nanos(Span.VIEW) && heartbeats.isAnyLeftOut());
     }
 
     private @Nullable Fault standingFault(long nowNanos) {

@@ -10,8 +10,6 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -37,7 +35,6 @@ class OneWordTest {
     }
 
     @Test
-    @KnownBug("views have ended")
     void norDoesOneThatAlsoSaysItIsLeftOut() {
         assertPausesEndNoView(true);
     }
@@ -48,7 +45,6 @@ class OneWordTest {
     }
 
     @Test
-    @KnownBug("free: false")
     void alsoWhileTwoOfSevenSayThatTheyAreLeftOut() {
         assertAPlannedStopIsCalm(true);
     }
@@ -61,7 +57,7 @@ class OneWordTest {
 
         assertTrue(consortium.roster().isSeated(liar.name()), "nobody complains of it");
         var causes = Plots.viewChanges(consortium.members().getFirst());
-        ExpectedFailure.promise(() -> assertEquals(1, consortium.view(), "views have ended: " + causes));
+        assertEquals(1, consortium.view(), "views have ended: " + causes);
     }
 
     private void assertAPlannedStopIsCalm(boolean lies) {
@@ -73,8 +69,7 @@ class OneWordTest {
         consortium.members().get(2).replica().leave(() -> isFree.set(true));
         var _ = consortium.runUntil(ofMillis(1600), isFree::get);
 
-        ExpectedFailure.promise(() -> assertTrue(
-                isFree.get() && consortium.view() <= 2, "free: " + isFree + ", in view " + consortium.view()));
+        assertTrue(isFree.get() && consortium.view() <= 2, "free: " + isFree + ", in view " + consortium.view());
     }
 
     /// Asks for no turn, says that it needs another view, and may be quiet for a quarter of a second now and then.
@@ -105,19 +100,8 @@ class OneWordTest {
         }
 
         private Heartbeat leftOut(Heartbeat beat) {
-            return new Heartbeat(
-                    beat.epoch(),
-                    beat.view(),
-                    lies ? Doubt.EXPIRED : Doubt.NONE,
-                    beat.skips() | 1L << seat,
-                    beat.unheard(),
-                    beat.windowBytes(),
-                    beat.certifiedHeight(),
-                    beat.sentNanos(),
-                    beat.echoNanos(),
-                    beat.wallMillis(),
-                    beat.syncNanos(),
-                    beat.reading());
+            return Plots.restated(
+                    beat, lies ? Doubt.EXPIRED : Doubt.NONE, beat.skips() | 1L << seat, beat.windowBytes());
         }
     }
 }

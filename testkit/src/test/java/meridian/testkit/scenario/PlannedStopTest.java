@@ -49,8 +49,7 @@ class PlannedStopTest {
                 .minus(longestWait(consortium, traffic, at.minusMillis(1200), at.minusMillis(200)));
     }
 
-    /// A member that has restarted votes again only in another view. Among four, the next stop therefore ends the view,
-    /// once. A calm wait is four trips and some syncs.
+    /// A calm wait is four trips and some syncs.
     @ParameterizedTest
     @CsvSource({"4, 100, 1, 11", "7, 40, 0, 5"})
     void everyMemberRestartsInTurn(int members, int perSecond, int viewsEnded, int trips) {

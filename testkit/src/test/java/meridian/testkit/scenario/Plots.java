@@ -123,6 +123,22 @@ final class Plots {
                 beat.reading());
     }
 
+    static Heartbeat restated(Heartbeat beat, Doubt doubt, long skips, int windowBytes) {
+        return new Heartbeat(
+                beat.epoch(),
+                beat.view(),
+                doubt,
+                skips,
+                beat.unheard(),
+                windowBytes,
+                beat.certifiedHeight(),
+                beat.sentNanos(),
+                beat.echoNanos(),
+                beat.wallMillis(),
+                beat.syncNanos(),
+                beat.reading());
+    }
+
     static boolean isHeartbeat(Envelope envelope) {
         return envelope.carries(Heartbeat.class);
     }

@@ -121,7 +121,6 @@ class SlowDisksTest {
     }
 
     @Test
-    @KnownBug("views have ended")
     void norDoesALiarThatSendsOnlySomeOfItsVotes() {
         Consortium consortium = busyWith(4, 0);
         consortium.members().get(1).disk().steadySyncs(ofMillis(500));
@@ -209,7 +208,7 @@ class SlowDisksTest {
         long height = consortium.height();
         consortium.runFor(ofSeconds(20));
 
-        promise(() -> assertTrue(consortium.view() - view <= 2, consortium.view() - view + " views have ended"));
+        assertTrue(consortium.view() - view <= 2, consortium.view() - view + " views have ended");
         assertTrue(consortium.height() > height);
     }
 
