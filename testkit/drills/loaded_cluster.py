@@ -21,6 +21,8 @@ RATE = 60_000
 BEHIND_S = 5_000_000 / RATE
 PATIENCE_S = 60
 AUDIT_LAG_LIMIT_MS = 2000
+PROOF_LIMIT_S = 30
+NEVER = float("inf")
 # A member that has led for this long is not taking turns.
 STEADY_S = 2
 INTO_TURN_S = 0.3
@@ -175,6 +177,20 @@ def watch_audits(cluster, seconds):
           f"most {max(worst_by_round)}, in every tenth round {worst_by_round[::10]}, last {worst_by_round[-1]};",
           f"{unanswered} unanswered; {cores:.2f} cores each, at most {max(map(cluster.peak_mb, watchers))} MB", flush=True)
     return unanswered > 0 or max(worst_by_round) > AUDIT_LAG_LIMIT_MS
+
+
+def time_proofs(cluster: Cluster, watchers: list[str]) -> dict[str, float]:
+    """One member shows another a conflicting vote."""
+    order = cluster.folder / "core-2" / "drill.new"
+    order.write_text(f"{uuid.uuid4()} whisper core-3")
+    order.rename(order.with_suffix(""))
+    began, took = time.monotonic(), dict.fromkeys(watchers, NEVER)
+    while NEVER in took.values() and time.monotonic() - began < PROOF_LIMIT_S:
+        for name in watchers:
+            if took[name] == NEVER and (cluster.status(name) or {}).get("proofs"):
+                took[name] = time.monotonic() - began
+        time.sleep(0.1)
+    return took
 
 
 def certifies(cluster, gateway=None):
