@@ -170,11 +170,10 @@ final class TransferXml implements PaymentFile {
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
-            json.writeStartArray();
-            for (int row : rows)
-                InstructionJson.write(
-                        json, payments.get(row).instructionToSend(), spellings::format, spellings.decimals());
-            json.writeEndArray();
+            List<Instruction> instructions = IntStream.of(rows)
+                    .mapToObj(row -> payments.get(row).instructionToSend())
+                    .toList();
+            InstructionJson.write(json, instructions, spellings::format, spellings.decimals());
         }
         var said = new ArrayList<Extras>(rows.length);
         List<Answer> answers;

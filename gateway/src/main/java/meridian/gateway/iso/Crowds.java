@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import meridian.gateway.iso.Message.Transaction;
 import meridian.protocol.crypto.Sha256;
@@ -23,17 +25,35 @@ final class Crowds {
     private Crowds() {}
 
     static ToLongFunction<Transaction> in(Message message) {
-        if (message.transactions().size() == 1) return _ -> NONE;
-        var numbers = new HashMap<String, Long>();
-        message.transactions().stream().collect(groupingBy(Crowds::keyOf)).forEach((key, group) -> {
-            List<Identity> members = group.stream().map(Transaction::identity).toList();
-            if (members.size() > 1 && hasKin(members)) numbers.put(key, numberOf(members));
-        });
-        return each -> numbers.getOrDefault(keyOf(each), NONE);
+        return among(
+                message.transactions(),
+                Transaction::identity,
+                each -> each.amount().stripTrailingZeros().toString());
     }
 
-    private static String keyOf(Transaction each) {
-        return each.identity().endToEndId() + "\n" + each.amount().stripTrailingZeros();
+    /// For a caller that does not say. Those with one `MsgId` and stamp are taken for one message.
+    static ToLongFunction<Instruction> among(List<Instruction> all) {
+        return among(
+                all.stream()
+                        .filter(each -> !each.identity().identifiers().isEmpty())
+                        .toList(),
+                Instruction::identity,
+                each -> each.amount() + "\n" + each.identity().messageId() + "\n"
+                        + each.identity().created());
+    }
+
+    private static <T> ToLongFunction<T> among(List<T> all, Function<T, Identity> identity, Function<T, String> rest) {
+        if (all.size() <= 1) return _ -> NONE;
+        var numbers = new IdentityHashMap<T, Long>();
+        for (List<T> group : all.stream()
+                .collect(groupingBy(each -> identity.apply(each).endToEndId() + "\n" + rest.apply(each)))
+                .values()) {
+            List<Identity> members = group.stream().map(identity).toList();
+            if (members.size() == 1 || !hasKin(members)) continue;
+            long number = numberOf(members);
+            group.forEach(each -> numbers.put(each, number));
+        }
+        return each -> numbers.getOrDefault(each, NONE);
     }
 
     private static boolean hasKin(List<Identity> members) {

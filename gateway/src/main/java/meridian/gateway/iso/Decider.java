@@ -84,7 +84,11 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 continue;
             }
             if (paid.timeMs() < kin.sinceMs() || !weighed.add(paid.id())) continue;
-            answers.add(besideKin(own, kin.isSure() && !isOld(paid), sent, Likeness.judge(sent, paid, keys)));
+            answers.add(besideKin(
+                    own,
+                    kin.isSure() && !isOld(paid) && hasItsDebtor(paid, sent),
+                    sent,
+                    Likeness.judge(sent, paid, keys)));
             if (similar == null) similar = paid;
         }
         if (answers.isEmpty()) return decide(sent, own);
@@ -268,6 +272,11 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return stored.outcome().isApplied()
                 && stored.operation() instanceof Operation.Transfer transfer
                 && transfer.amount() == sent.amount();
+    }
+
+    private static boolean hasItsDebtor(Stored paid, Instruction sent) {
+        return paid.operation() instanceof Operation.Transfer transfer
+                && (sent.from() == null || transfer.from().equals(sent.from()));
     }
 
     private static UUID followed(UUID id, Map<UUID, Stored> stored) {

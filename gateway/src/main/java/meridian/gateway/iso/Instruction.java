@@ -64,6 +64,22 @@ public record Instruction(
                 .toList();
     }
 
+    Instruction inCrowd(long number) {
+        var together = new Twins(twins.byId, twins.byTidyId, number);
+        return new Instruction(
+                identity,
+                together,
+                content,
+                formerContent,
+                variants,
+                from,
+                to,
+                amount,
+                deadlineMs,
+                obstacle,
+                payeeBank);
+    }
+
     public Instruction with(@Nullable AccountId newFrom, @Nullable AccountId newTo, @Nullable Obstacle found) {
         return new Instruction(
                 identity,

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import meridian.gateway.json.Bodies;
 import meridian.gateway.json.Fields;
@@ -81,6 +82,7 @@ public final class InstructionJson {
             var fields = new Fields(FIELDS)
                     .allowing("identifiers", MAX_IDENTIFIERS_LENGTH)
                     .allowing("other_contents", MAX_CONTENTS_LENGTH);
+            boolean statesCrowds = false;
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 if (instructions.size() == Orders.MAX_ELEMENTS) {
                     throw new Invalid(413, "too_many_elements", "at most " + Orders.MAX_ELEMENTS + " elements");
@@ -90,9 +92,14 @@ public final class InstructionJson {
                     throw new Invalid("missing_field", "'date' is missing; " + OF_ANOTHER_RELEASE);
                 fields.requireWellFormed();
                 instructions.add(instruction(fields, words));
+                statesCrowds |= fields.has("crowd");
             }
             if (parser.nextToken() != null) throw new Invalid("malformed_json", "there is more after the JSON value");
-            return instructions;
+            if (statesCrowds) return instructions;
+            ToLongFunction<Instruction> crowds = Crowds.among(instructions);
+            return instructions.stream()
+                    .map(each -> each.inCrowd(crowds.applyAsLong(each)))
+                    .toList();
         } catch (JacksonException e) {
             throw new Invalid("malformed_json", "the body is not JSON: " + e.getOriginalMessage());
         }
@@ -145,13 +152,27 @@ public final class InstructionJson {
     }
 
     public static void write(
-            JsonGenerator json, Instruction instruction, Function<AccountId, String> names, int decimals) {
+            JsonGenerator json, List<Instruction> instructions, Function<AccountId, String> names, int decimals) {
+        // A gateway of 4.0.0 refuses the field, so it is left out unless the reader would find other crowds.
+        ToLongFunction<Instruction> found = Crowds.among(instructions);
+        boolean statesCrowds = instructions.stream()
+                .anyMatch(each -> found.applyAsLong(each) != each.twins().crowd());
+        json.writeStartArray();
+        for (Instruction each : instructions) write(json, each, statesCrowds, names, decimals);
+        json.writeEndArray();
+    }
+
+    private static void write(
+            JsonGenerator json,
+            Instruction instruction,
+            boolean statesCrowd,
+            Function<AccountId, String> names,
+            int decimals) {
         json.writeStartObject();
         write(json, instruction.identity());
         if (instruction.twins().byId()) json.writeBooleanProperty("twin", true);
         if (instruction.twins().byTidyId()) json.writeBooleanProperty("former_twin", true);
-        if (instruction.twins().crowd() > 0)
-            json.writeNumberProperty("crowd", instruction.twins().crowd());
+        if (statesCrowd) json.writeNumberProperty("crowd", instruction.twins().crowd());
         json.writeStringProperty("content", instruction.content().toString());
         if (!instruction.formerContent().equals(instruction.content()))
             json.writeStringProperty(

@@ -56,6 +56,19 @@ class ResendsApiTest extends MessagesOverHttp {
                 pacs008("bulk-71", withIds(71, "<InstrId>1</InstrId>"), neighbour), "PDNG possible_duplicate", "ACSC");
     }
 
+    /// As `submit` of 4.0.0 sends them.
+    @Test
+    void likeNeighboursBothPayThoughTheCallerDoesNotSayThatTheyAre() throws Exception {
+        String json = """
+                {"identifiers": "bulk-74\\n%s\\nE\\n", "date": "2027-01-05", "created": "2027-01-05T09:00:00Z",
+                "agent_bic": "", "agent_member_id": "B01", "content": "%s", "from": "B01-%d", "to": "B02-74", "amount": "1"}
+                """;
+        String both =
+                "[" + json.formatted("I", "1".repeat(64), 74) + "," + json.formatted("", "2".repeat(64), 75) + "]";
+        String answer = post("B01", "/v1/pacs.008/transactions", both).text();
+        assertEquals("1002.00", balance("B02-74"), answer);
+    }
+
     @Test
     void whatWasPaidUnderALooseDayIsFoundFromTheExactOne() throws Exception {
         String sent = withIds(72, "<TxId>TX-72</TxId>");
