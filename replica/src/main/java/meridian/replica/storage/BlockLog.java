@@ -29,9 +29,13 @@ public final class BlockLog implements BlockReader {
     private static final int SEGMENTS_PER_PRUNE = 16;
     private static final int CACHED_EXTENTS = 64;
 
+    /// The first block of a stretch that could not be read.
+    private record Forgotten(Shelf shelf, long position, long height) {}
+
     private final Map<Shelf, RecordLog> shelves = new EnumMap<>(Shelf.class);
     private final Map<Shelf, Extent> growing = new EnumMap<>(Shelf.class);
     private final SequencedMap<Long, List<Long>> positionsByFirstHeight = new LinkedHashMap<>();
+    private final List<Forgotten> forgotten = new ArrayList<>();
     private final BlockIndex index;
     private final long endAtOpening;
     private long damageCount;
@@ -173,6 +177,9 @@ public final class BlockLog implements BlockReader {
     /// The same for the segments whose every stretch of heights may go. It drops only a few, so that no call takes
     /// long.
     public synchronized void prune(Predicate<HeightRange> mayGo, long keepBytes) {
+        forgotten.removeIf(block -> index.find(block.height) != null
+                || block.position < logOf(block.shelf).start()
+                || recalls(block));
         for (Shelf shelf : List.of(Shelf.BACKFILL, Shelf.LIVE)) {
             RecordLog log = logOf(shelf);
             for (int dropped = 0; dropped < SEGMENTS_PER_PRUNE; dropped++) {
@@ -182,6 +189,17 @@ public final class BlockLog implements BlockReader {
             }
         }
         index.compact(growing.values());
+    }
+
+    /// A failure to read may pass.
+    private boolean recalls(Forgotten block) {
+        try {
+            var _ = logOf(block.shelf).read(block.position);
+        } catch (DamagedLogException _) {
+            return false;
+        }
+        scanUnindexed(block.shelf);
+        return true;
     }
 
     private boolean dropBefore(Shelf shelf, long position, Predicate<HeightRange> mayGo) {
@@ -238,6 +256,7 @@ public final class BlockLog implements BlockReader {
     /// Lengths cannot be trusted beyond a damaged record, so the rest of its extent is given up with it.
     private void forgetFrom(Extent extent, int intactCount, long damagedPosition) {
         noteDamage(new HeightRange(extent.firstHeight() + intactCount, extent.lastHeight()));
+        forgotten.add(new Forgotten(extent.shelf(), damagedPosition, extent.firstHeight() + intactCount));
         growing.remove(extent.shelf(), extent);
         positionsByFirstHeight.remove(extent.firstHeight());
         Extent intact = extent.cutTo(intactCount, damagedPosition);

@@ -6,15 +6,23 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import meridian.replica.port.Disk;
 
 /// A folder whose files are checksummed, and can be rebuilt or fetched from peers. What the disk cannot read comes back
-/// as zeros, so a bad sector fails its checksum and is repaired like any other damage. A disk that has failed
-/// altogether still stops the node, at its next write.
+/// as zeros, so a bad sector fails its checksum and is repaired like any other damage.
+///
+/// The fault may pass, and may have struck the peers too. So a disk that cannot read a new file either stops the node,
+/// and a file that could not be read is never deleted.
 public final class RepairableFolder implements Disk {
     private static final System.Logger LOG = System.getLogger(RepairableFolder.class.getName());
 
+    private static final String PROBE = "read-probe";
+    private static final String SET_ASIDE = "unreadable-";
+
     private final Disk folder;
+    private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
 
     public RepairableFolder(Disk parent, String name) {
         folder = parent.folder(name);
@@ -27,7 +35,7 @@ public final class RepairableFolder implements Disk {
 
     @Override
     public File open(String name) {
-        return new RepairableFile(folder.open(name));
+        return new RepairableFile(name);
     }
 
     @Override
@@ -37,17 +45,19 @@ public final class RepairableFolder implements Disk {
 
     @Override
     public void delete(String name) {
-        folder.delete(name);
+        if (!setAsideIfUnreadable(name)) folder.delete(name);
     }
 
     @Override
     public void discard(String name) {
-        folder.discard(name);
+        if (!setAsideIfUnreadable(name)) folder.discard(name);
     }
 
     @Override
     public void rename(String from, String to) {
+        setAsideIfUnreadable(to);
         folder.rename(from, to);
+        if (unreadable.remove(from)) unreadable.add(to);
     }
 
     @Override
@@ -60,12 +70,27 @@ public final class RepairableFolder implements Disk {
         return folder.freeBytes();
     }
 
-    private static final class RepairableFile implements File {
-        private final File file;
-        private boolean hasWarned;
+    private boolean setAsideIfUnreadable(String name) {
+        if (!unreadable.remove(name) || !folder.list().contains(name)) return false;
+        folder.rename(name, SET_ASIDE + name);
+        return true;
+    }
 
-        RepairableFile(File file) {
-            this.file = file;
+    private void requireWorkingDisk() {
+        try (File probe = folder.open(PROBE)) {
+            probe.write(0, ByteBuffer.allocate(1));
+            probe.sync();
+            probe.read(0, ByteBuffer.allocate(1));
+        }
+    }
+
+    private final class RepairableFile implements File {
+        private final File file;
+        private final String name;
+
+        RepairableFile(String name) {
+            this.name = name;
+            file = folder.open(name);
         }
 
         @Override
@@ -75,8 +100,8 @@ public final class RepairableFolder implements Disk {
             } catch (UncheckedIOException e) {
                 // A node that is stopping closes its files under their readers.
                 if (e.getCause() instanceof ClosedChannelException) throw e;
-                if (!hasWarned) LOG.log(WARNING, e.getMessage() + ", which is taken for damage");
-                hasWarned = true;
+                requireWorkingDisk();
+                if (unreadable.add(name)) LOG.log(WARNING, e.getMessage() + ", which is taken for damage");
                 into.put(new byte[into.remaining()]);
             }
         }

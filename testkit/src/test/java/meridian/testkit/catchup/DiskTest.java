@@ -120,6 +120,19 @@ class DiskTest {
         assertStopsAndResumes(consortium, standby, "the data disk failed: No space left");
     }
 
+    @Test
+    void aDiskThatCanReadNothingStopsTheNodeAndCostsNoBlock() {
+        Consortium consortium = busy(plan(25).standbys(1));
+        SimNode standby = consortium.node("standby-1");
+        advance(consortium, 100);
+
+        standby.disk().failReads();
+        standby.replica().follower().withBlocks(store -> store.log().read(1));
+
+        assertStopsAndResumes(consortium, standby, "the data disk failed: Input/output error");
+        assertEquals(0, standby.replica().follower().blocks().holdings().damageCount());
+    }
+
     private static void assertStopsAndResumes(Consortium consortium, SimNode node, String cause) {
         consortium.await("the node to stop", () -> !node.isUp());
         assertTrue(String.valueOf(node.stopCause()).startsWith(cause), node.stopCause());

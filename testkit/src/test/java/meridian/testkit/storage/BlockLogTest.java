@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import meridian.protocol.wire.Writer;
+import meridian.replica.port.Disk;
 import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.HeightRange;
 import meridian.replica.storage.Topics;
@@ -121,6 +122,39 @@ class BlockLogTest {
         BlockLog log = open();
         assertEquals(5, log.read(6, Long.MAX_VALUE, 1 << 20).size());
         assertEquals(0, log.damageCount());
+    }
+
+    @Test
+    void blocksThatCanBeReadAgainComeBackAndAreNotPruned() {
+        BlockLog log = withAnUnreadableSector();
+        long firstLost = log.ranges().getFirst().last() + 1;
+
+        volume.healSectors();
+        log.prune(firstLost - 1, 0);
+
+        assertHoldsExactly(log, 1, 500);
+    }
+
+    @Test
+    void aFileThatCouldNotBeReadIsSetAsideAndNotDeleted() {
+        BlockLog log = withAnUnreadableSector();
+        Disk folder = volume.disk().folder("blocks");
+        String first = folder.list().getFirst();
+
+        log.prune(log.ranges().getFirst().last(), 0);
+        volume.healSectors();
+        folder.rename("unreadable-" + first, first);
+
+        assertHoldsExactly(open(), 1, 500);
+    }
+
+    private BlockLog withAnUnreadableSector() {
+        var log = new BlockLog(volume.disk(), 20_000, dice);
+        LongStream.rangeClosed(1, 500).forEach(height -> log.append(record(height)));
+        log.sync();
+        volume.spoilSector("blocks/" + volume.disk().folder("blocks").list().getFirst());
+        assertTrue(LongStream.rangeClosed(1, 500).anyMatch(height -> log.read(height) == null));
+        return log;
     }
 
     private BlockLog open() {

@@ -40,6 +40,10 @@ final class Inode {
         badOffset = visible.size() / 2;
     }
 
+    void healSector() {
+        badOffset = -1;
+    }
+
     void write(int offset, ByteBuffer from) {
         var bytes = new byte[from.remaining()];
         from.get(bytes);

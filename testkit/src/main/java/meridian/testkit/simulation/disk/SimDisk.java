@@ -89,6 +89,7 @@ final class SimDisk implements Disk {
         public void read(long offset, ByteBuffer into) {
             if (offset < 0) throw new IllegalArgumentException("a read at " + offset);
             charge(into.remaining());
+            volume.beginRead();
             file().read(offset, into);
         }
 

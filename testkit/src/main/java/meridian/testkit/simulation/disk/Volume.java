@@ -24,6 +24,7 @@ public final class Volume {
     private long shortestSyncNanos = longestSyncNanos / 8;
     private long capacityBytes = UNLIMITED_BYTES;
     private boolean syncsFail;
+    private boolean readsFail;
     private long changes;
     private long interruptAt = -1;
     private Runnable interruption = () -> {};
@@ -98,6 +99,19 @@ public final class Volume {
         capacityBytes = usedBytes() + freeBytes;
     }
 
+    /// Ends what [#spoilSector] began, as if the fault had not been the medium's.
+    public void healSectors() {
+        root.forEachFile("", (_, file) -> file.healSector());
+    }
+
+    public void failReads() {
+        readsFail = true;
+    }
+
+    void beginRead() {
+        if (readsFail) throw failure("Input/output error");
+    }
+
     public void failSyncs() {
         syncsFail = true;
     }
@@ -114,13 +128,14 @@ public final class Volume {
 
     /// Whether the device is full or failing, which excuses a process that stops.
     public boolean isFaulty() {
-        return syncsFail || capacityBytes != UNLIMITED_BYTES;
+        return syncsFail || readsFail || capacityBytes != UNLIMITED_BYTES;
     }
 
     /// Makes the device roomy, reliable and fast again. Damage stays.
     public void repair() {
         capacityBytes = UNLIMITED_BYTES;
         syncsFail = false;
+        readsFail = false;
         interruptAt = -1;
         slowSyncs(USUAL_SYNC);
     }
