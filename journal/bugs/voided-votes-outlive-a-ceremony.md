@@ -13,7 +13,9 @@ voided heights and epochs again.
 
 **Cost.** One more change of key for each such node. A node that left a branch under 4.0.0 still has its key, and its operator must replace it.
 
-**Still open.** A model-run test of the fix showed that a node which has lost its blocks and handovers, but not its signing record, leaves no
-branch and so keeps the key. `AbandonedBranchTest.aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem` is expected to fail.
+**A gap in that fix.** A model-run test of it showed that a node which has lost its blocks and handovers, but not its signing record, leaves no
+branch and so kept the key. Now a key is also fenced if it has voted beyond a restart that the node's disk did not show. Its record cannot tell on which
+branch it did so, so on a ledger that was ever restarted, losing both blocks and handovers costs a member its key.
+`AbandonedBranchTest.aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem` failed before.
 
 **Tests.** `AbandonedBranchTest.aNodeThatLeavesABranchKeepsItsVotingKeyOnlyIfThatHasNotVoted`, which failed without the fix, and the test after it.

@@ -348,6 +348,11 @@ public final class Replica implements Part {
         public long firstHeightFor(Bytes act) {
             return membership.firstHeightFor(act);
         }
+
+        @Override
+        public Optional<Commit> missedRestart() {
+            return follower.missedRestart();
+        }
     }
 
     private final class AboveCatchup implements Catchup.Voting {

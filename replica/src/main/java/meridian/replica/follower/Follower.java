@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -60,6 +61,10 @@ public final class Follower implements Part {
     private final Recovery recovery;
     private final FirstLoad firstLoad;
     private final Departure departure;
+    private volatile boolean isLeavingBranch;
+
+    /// The newest that its disk showed at the start.
+    private volatile long storedEpoch = Long.MAX_VALUE;
     private final FormatMark formatMark;
     private volatile boolean defersSnapshots;
     private boolean rehearses;
@@ -131,6 +136,8 @@ public final class Follower implements Part {
         snapshots.loop().post(snapshots::open);
         blocks.loop().post(() -> {
             archive.open(epochs());
+            storedEpoch =
+                    ownTips().mapToLong(Commit::epoch).reduce(blocks.epochs().epoch(), Math::max);
             learn(blocks.epochs());
             firstLoad.opened();
         });
@@ -243,7 +250,8 @@ public final class Follower implements Part {
                 ? known.extend(handovers)
                 : known.overrule(handovers, status.roster(), status.executedHeight());
         if (chain.endOf(known.epoch()) instanceof Handover.Certified(var end)
-                && !chain.wasRestartedSince(known.epoch())) requireNotPassed(end);
+                && !isLeavingBranch
+                && !chain.wasRestartedSince(chain.lastSharedEpoch(known))) requireNotPassed(end);
         learn(chain);
         return epochs();
     }
@@ -366,6 +374,15 @@ public final class Follower implements Part {
         return rehearses;
     }
 
+    /// Where the first restart ceremony that its disk did not show has ended an epoch.
+    public Optional<Commit> missedRestart() {
+        EpochChain known = epochs();
+        return known.handoversFrom(Math.min(storedEpoch, known.epoch())).stream()
+                .filter(Handover.Restarted.class::isInstance)
+                .map(Handover::last)
+                .findFirst();
+    }
+
     Departure departure() {
         return departure;
     }
@@ -412,6 +429,7 @@ public final class Follower implements Part {
                                         || own.epoch() > overruled.last().epoch())))
                 .findFirst()
                 .orElse(null);
+        isLeavingBranch = isLeavingBranch || voided != null;
         if (voided != null) {
             long epoch = overruled == null ? voided.epoch() : overruled.last().epoch();
             departure.abandonStored(chain, () -> diverge(new Divergence(voided.height(), null, voided, epoch)));

@@ -1,6 +1,7 @@
 package meridian.replica.seat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
@@ -29,6 +30,9 @@ public interface Execution {
 
     /// Gives `taker`, on some other loop, the headers of up to `count` logged blocks in a row from this height.
     void withLogged(long height, int count, Consumer<List<BlockHeader>> taker);
+
+    /// Where the first restart ceremony that this node's disk did not show has ended an epoch.
+    Optional<Commit> missedRestart();
 
     /// A proof whose signatures hold.
     void accuse(Misbehaviour proof);

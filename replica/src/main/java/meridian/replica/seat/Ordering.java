@@ -347,6 +347,7 @@ public final class Ordering implements Part {
         if (!rosterChanged) return;
         batches.retain(next::mayPay);
         intake.follow(next.roster());
+        execution.missedRestart().ifPresent(fence::missedRestartAt);
         fence.follow(next.roster(), next.height());
     }
 

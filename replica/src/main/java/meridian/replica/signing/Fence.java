@@ -44,6 +44,12 @@ public final class Fence {
     private final long startedNanos;
     private @Nullable SigningGuard guard;
     private List<Block> journaled = List.of();
+
+    /// How far the key had voted in earlier lives.
+    private long inheritedEpoch;
+
+    private long inheritedHeight;
+    private @Nullable Commit missedRestart;
     private @Nullable Roster roster;
     private @Nullable RestartCheck check;
     private @Nullable RestartCheck earlierCheck;
@@ -89,7 +95,10 @@ public final class Fence {
     private void opened(Journal.Opened record) {
         loop.post(() -> {
             guard = new SigningGuard(domain, journal, record);
-            if (fencesKeyOfVoidedBranch(guard)) return;
+            inheritedEpoch = record.marks.view() > 0 ? record.marks.epoch() : 0;
+            var decided = guard.decided();
+            inheritedHeight = decided == null ? 0 : decided.height();
+            if (fencesKeyOfVoidedBranch(guard) || fencesKeyBeyondRestart()) return;
             journaled = record.blocks();
             sightings.recall(record.sightings);
             check = null;
@@ -108,6 +117,19 @@ public final class Fence {
         platform.disk().delete(Departure.KEY_IN_DOUBT);
         platform.disk().sync();
         return false;
+    }
+
+    /// A node that has lost its blocks leaves no branch, so only its record shows that the key voted on one.
+    public void missedRestartAt(Commit end) {
+        missedRestart = end;
+        if (guard != null) fencesKeyBeyondRestart();
+    }
+
+    private boolean fencesKeyBeyondRestart() {
+        if (missedRestart == null
+                || (inheritedEpoch <= missedRestart.epoch() && inheritedHeight <= missedRestart.height())) return false;
+        fence("its key has voted beyond a restart ceremony that this node's disk did not show");
+        return true;
     }
 
     /// The guard, if its key is the one in this committee and the restart check has cleared it.

@@ -31,8 +31,6 @@ import meridian.replica.port.Disk;
 import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Salvage;
 import meridian.replica.storage.EpochLog;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
@@ -104,7 +102,6 @@ class AbandonedBranchTest {
     }
 
     @Test
-    @KnownBug("it keeps the key")
     void aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem() {
         swapOnTheOtherBranch();
         int seated = other.roster().isSeated(branches.standby(0).name()) ? 0 : 1;
@@ -123,8 +120,28 @@ class AbandonedBranchTest {
         absent.start();
         branches.assertFollows(absent);
 
-        ExpectedFailure.promise(
-                () -> assertNotEquals(before, absent.replica().orderingReport().votingKey(), "it keeps the key"));
+        kept.runFor(ofSeconds(1));
+        assertNotEquals(before, absent.replica().orderingReport().votingKey());
+    }
+
+    @Test
+    void anAbsentNodeFollowsThoughTheNewLedgerHasEndedItsVoidedEpochAtALowerHeight() {
+        swapOnTheOtherBranch();
+        branches.holdCeremony();
+        kept.members().getLast().kill();
+        kept.awaitNextCommittee();
+        kept.awaitService();
+        other.await("the voided branch to be the longer", () -> other.height() > kept.height() + 10);
+        assertEquals(
+                kept.roster().committee().epoch() - 1,
+                other.roster().committee().epoch());
+        SimNode absent =
+                branches.carryOver(kept.roster().isSeated(branches.standby(0).name()) ? 1 : 0);
+
+        absent.expectFence();
+        absent.start();
+
+        branches.assertFollows(absent);
     }
 
     /// Its bank has not signed, and its last news is a certificate of the other branch.
