@@ -17,12 +17,11 @@ Only a restart ceremony could take a committee from 7 seats to 13, and that stop
 A handover already named a whole committee, and both verifiers already counted each certificate by its own. So neither changed.
 The model breaks if a certificate is counted by the smaller of the two committees, in either direction. New vectors hold both verifiers to that.
 
-We first wanted every member of the next committee to attest. One liar could then keep the committee small for good, so it takes the
-newcomers and a quorum. The act may not both seat and release, or a lying leader could use an order to evict members of whom nobody complains.
+At first the newcomers and a quorum of the next committee attested, as for a swap. That [could stop the ledger](bugs/resize-stops-the-ledger.md), so members now sign the very seats. The act may not both seat and release, or a lying leader could use an order to evict members of whom nobody complains.
 
 ## What it costs
 
-Nothing while no order is open. While one is, each member sends an attestation every 300 ms. In the simulator, on the national sites at
+Nothing while no order is open. While one is, each member and standby tells the others how it is every 300 ms. In the simulator, on the national sites at
 1,000 transfers/s, growing from 7 to 13 had a longest wait of 171 ms against 85 before, and the six newcomers voted 30 to 110 ms after the
 first member did. A first run showed four of them 300 ms late, which was only the simulator's small replies.
 

@@ -26,4 +26,15 @@ the old key could take the seat back until the new one has been seen to vote. Th
 
 So by choice, once B has done its part, the old volume is an old disk, and with C that makes f+1 faults. Nothing is lost: the ledger resumes when C returns, or when M starts from the folder that holds the new key. The argument forces this only from B's last message of the grant. Here it begins two trips earlier, when the second act is proposed, since a view keeps the blocks that may have an early certificate.
 
+A later attempt looked for a way to close those two trips, in which the new key cannot have voted. The block must execute alike everywhere, so the returning volume would have to come by the new key, or keep its own in force.
+
+| Design | Why it was dropped |
+|---|---|
+| A third act, or a delay in which the old key can object | The deciding block can again be the one that was only proposed |
+| Derive the new key from the identity key and a number in the act | A backup of the identity key would bring back every destroyed voting key, and replacing a stolen identity key would no longer shut the thief out |
+| Publish the new key, encrypted to the old one | Any old disk would open all later keys of that node, which is what the fence exists to prevent |
+| Let either key sign for the seat in the next epoch | Every verifier's committee changes, and two copies of a node could sign rival blocks with no proof against either key |
+
+None helps once the new key may have voted, which is nearly all of the time between the two starts. The member has then lost the record of the key in force, and only 2f others can vote.
+
 **Test.** `StaleKeyRequestTest`. The case of a proposed request failed before the notice. The last case shows what is left, and is expected to fail.

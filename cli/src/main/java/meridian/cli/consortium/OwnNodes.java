@@ -19,6 +19,7 @@ import meridian.cli.cluster.ConfirmedRoster;
 import meridian.cli.cluster.Processes;
 import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
+import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.json.Json;
@@ -234,11 +235,17 @@ public final class OwnNodes implements AutoCloseable {
 
     /// For a node that has just been rested.
     void awaitHandOver(String node) throws InterruptedException {
-        if (!awaitState(state -> !state.roster().isSeated(node))) {
+        if (awaitReading(PATIENCE, now -> runsWithout(node, now.state().roster().committee(), now.height()), _ -> {})
+                .isEmpty()) {
             throw new CommandFailure(
                     node + " keeps its seat until a standby is ready, so leave it running; see 'meridian status'");
         }
         Terminal.note(node + " holds no seat, and takes none until 'meridian bank resume " + node + "'");
+    }
+
+    /// Until the committee has made a block, its handover may still need the leaver's signature.
+    static boolean runsWithout(String node, Committee committee, long height) {
+        return committee.seatOf(node) == Committee.NO_SEAT && height >= committee.firstHeight();
     }
 
     boolean awaitState(Predicate<MembershipState> condition) throws InterruptedException {
@@ -256,11 +263,16 @@ public final class OwnNodes implements AutoCloseable {
 
     private Optional<Reading> await(Duration limit, Predicate<MembershipState> condition, Nudge meanwhile)
             throws InterruptedException {
+        return awaitReading(limit, reading -> condition.test(reading.state()), meanwhile);
+    }
+
+    private Optional<Reading> awaitReading(Duration limit, Predicate<Reading> condition, Nudge meanwhile)
+            throws InterruptedException {
         for (long start = System.nanoTime(); System.nanoTime() - start < limit.toNanos(); ) {
             Thread.sleep(POLL);
             Optional<Reading> reading = tryNewest();
             if (reading.isEmpty()) continue;
-            if (condition.test(reading.get().state())) return reading;
+            if (condition.test(reading.get())) return reading;
             meanwhile.accept(reading.get().node());
         }
         return Optional.empty();

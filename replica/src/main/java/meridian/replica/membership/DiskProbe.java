@@ -28,12 +28,15 @@ final class DiskProbe {
     private long awaitedHeight;
     private long syncNanos;
     private long goodUntilNanos;
+    private long loggingHeight;
+    private long loggingSinceNanos;
+    private long loggedInNanos;
 
     /// @param afterSync see [VotingKeys#afterSync]
     DiskProbe(Loop loop, Consumer<Runnable> afterSync) {
         this.loop = loop;
         this.afterSync = afterSync;
-        this.goodUntilNanos = loop.nanoTime();
+        this.goodUntilNanos = this.loggingSinceNanos = loop.nanoTime();
     }
 
     /// Any thread may call it.
@@ -42,7 +45,12 @@ final class DiskProbe {
     }
 
     /// Call it at every tick. A trial counts until the next should have ended.
-    void look() {
+    void look(long executedHeight) {
+        if (durableHeight >= loggingHeight) {
+            loggedInNanos = Math.min(loop.nanoTime() - loggingSinceNanos, LONGEST_NANOS);
+            loggingHeight = executedHeight;
+            loggingSinceNanos = loop.nanoTime();
+        }
         if (stage != Stage.BLOCK_LOG || durableHeight < awaitedHeight) return;
         stage = Stage.IDLE;
         long tookNanos = loop.nanoTime() - beganNanos;
@@ -58,6 +66,11 @@ final class DiskProbe {
             afterSync.accept(() -> loop.post(this::synced));
         }
         return goodUntilNanos - loop.nanoTime() > 0;
+    }
+
+    /// Whether a block has waited far longer for the block log than the one before. This takes no trial.
+    boolean isLogOverdue() {
+        return loop.nanoTime() - loggingSinceNanos > FRESH_NANOS + 2 * loggedInNanos;
     }
 
     /// How long a vote would have waited for the disk in the last trial.

@@ -80,7 +80,9 @@ final class MemberWatch {
     }
 
     /// Takes in what has arrived, and returns the complaints that this member holds now.
-    List<Complaint> look(Roster roster, long nowNanos) {
+    ///
+    /// @param ownSyncNanos how long this member's own syncs take
+    List<Complaint> look(Roster roster, long ownSyncNanos, long nowNanos) {
         Parameters parameters = roster.parameters();
         long elapsedNanos = Math.clamp(nowNanos - lookedNanos, 0, maxStepNanos);
         lookedNanos = nowNanos;
@@ -94,12 +96,13 @@ final class MemberWatch {
         boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
         isAtEase = isKeepingUp && !isBurst && alongside(nowNanos) == others.size();
         if (isKeepingUp) {
+            long usualLagNanos = usualLagNanos(roster.committee(), ownSyncNanos);
             for (Conduct conduct : others.values()) {
                 conduct.chargeSilence(elapsedNanos);
                 long lagNanos = conduct.lagNanos(own, nowNanos);
                 conduct.chargeStart(elapsedNanos, lagNanos < RUNNING_NANOS);
                 if (isBurst) conduct.chargeAbsence(elapsedNanos, lagNanos >= BURST_LAG_NANOS, parameters);
-                else conduct.chargeLag(elapsedNanos, lagNanos, parameters);
+                else conduct.chargeLag(elapsedNanos, lagNanos - usualLagNanos, parameters);
             }
         }
         lagMillis = lagsOfSigners(nowNanos);
@@ -143,6 +146,18 @@ final class MemberWatch {
                         < RUNNING_NANOS + 2 * conduct.inbox().syncNanos())
                 .count();
         return own.advancedSince(nowNanos - RUNNING_NANOS) && signing > committee.faults();
+    }
+
+    /// A result takes up to two syncs to sign. Nobody is late for a disk that is as slow as ours, unless f+1 others
+    /// have quicker ones. One of those is honest, so liars can neither frame nor excuse.
+    private long usualLagNanos(Committee committee, long ownSyncNanos) {
+        long othersNanos = others.values().stream()
+                .mapToLong(conduct -> conduct.inbox().syncNanos())
+                .sorted()
+                .skip(committee.faults())
+                .findFirst()
+                .orElse(0);
+        return 2 * Math.min(ownSyncNanos, othersNanos);
     }
 
     /// Whether a quorum keeps up even without this node, and without any member that may not stay.

@@ -119,10 +119,11 @@ public final class Membership implements Part {
         this.identity = identity;
         this.keys = keys;
         this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.nanoTime());
-        this.planner = new SwapPlanner(domain);
+        var roll = new RollCall();
+        this.planner = new SwapPlanner(domain, roll);
         this.voice = new Voice(self, identity, domain, network, loop, isCurrent);
         this.disk = new DiskProbe(loop, keys::afterSync);
-        this.resizing = new Resizing(voice, keys, disk);
+        this.resizing = new Resizing(voice, keys, disk, roll);
     }
 
     @Override
@@ -236,9 +237,9 @@ public final class Membership implements Part {
     private void tick() {
         Current now = current;
         if (now == null) return;
-        disk.look();
+        disk.look(now.executed().height());
         List<Attestation.Signed> received = takeUnread();
-        List<Complaint> complaints = watch.look(now.roster(), loop.nanoTime());
+        List<Complaint> complaints = watch.look(now.roster(), keys.syncNanos(), loop.nanoTime());
         if (now.roster().isSeated(self)) {
             planner.tick(TICK);
             received.forEach(planner::add);
@@ -368,7 +369,7 @@ public final class Membership implements Part {
     private void answerAsStandby(Current now, List<Attestation.Signed> received) {
         Roster roster = now.roster();
         Node node = roster.node(self);
-        if (received.isEmpty() || node == null || !roster.isCandidate(node)) return;
+        if (received.isEmpty() || node == null || !roster.isCandidate(node) || disk.isLogOverdue()) return;
         List<Peer.Node> audience = askers.toAnswer(received, roster, loop.nanoTime());
         if (!audience.isEmpty()) attest(now, List.of(), audience);
     }
@@ -379,6 +380,7 @@ public final class Membership implements Part {
         var statement = new Attestation(self, now.epoch(), voice.dateAfter(now.executed()), votingKey, complaints);
         Attestation.Signed signed = statement.signedBy(identity, domain);
         planner.add(signed);
+        if (SwapPlanner.isAVoterToLeave(now.roster())) resizing.sayPresent(now);
         network.broadcast(audience, new MembershipMessage.Attested(signed));
     }
 

@@ -21,10 +21,8 @@ import meridian.protocol.committee.Committee;
 import meridian.protocol.roster.Roster;
 
 /// Looks once for a committee of the ordered size that would work. Its *sound* members are ready, and each hears all
-/// the
-/// others. Every newcomer is among them, and they are a quorum even without as many liars as both sizes bear. So all
-/// who
-/// stay after a shrink are sound. `model/resize.py` checks this.
+/// the others. Every newcomer is among them, and they are a quorum even without as many liars as both sizes bear. So
+/// all who stay after a shrink are sound. `model/resize.py` checks this.
 final class Muster {
     /// The search can take exponential time, and liars choose its input.
     private static final int MAX_STEPS = 256;
@@ -91,8 +89,7 @@ final class Muster {
     }
 
     /// Leaves out the node with the most gaps, or else all at their other ends. Among equals the deaf one goes, so a
-    /// liar
-    /// that claims not to hear a node only rules itself out.
+    /// liar that claims not to hear a node only rules itself out.
     private Optional<SortedSet<String>> soundAmong(SortedSet<String> nodes, List<Gap> known) {
         if (steps++ >= MAX_STEPS || !wouldSuffice(nodes)) return Optional.empty();
         List<Gap> left = known.stream()

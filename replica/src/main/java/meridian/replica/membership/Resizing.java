@@ -29,13 +29,14 @@ final class Resizing {
     private final Voice voice;
     private final VotingKeys keys;
     private final DiskProbe disk;
-    private final RollCall roll = new RollCall();
+    private final RollCall roll;
     private final Words<Consent> consents = new Words<>();
     private long rounds;
     private volatile @Nullable Reseating chosen;
     private volatile @Nullable String alarm;
 
-    Resizing(Voice voice, VotingKeys keys, DiskProbe disk) {
+    Resizing(Voice voice, VotingKeys keys, DiskProbe disk, RollCall roll) {
+        this.roll = roll;
         this.voice = voice;
         this.keys = keys;
         this.disk = disk;
@@ -105,7 +106,7 @@ final class Resizing {
                 .ifPresent(enough -> voice.offer(new Act.Resize(seats, enough).toBytes(), now.roster()));
     }
 
-    private void sayPresent(Current now) {
+    void sayPresent(Current now) {
         var said = new Present(
                 fitness(now),
                 voice.loop().wallMillis(),

@@ -16,7 +16,8 @@ import meridian.protocol.message.MembershipMessage.Present;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Roster;
 
-/// What the members and standbys have just said of themselves, while another size is ordered.
+/// What the members and standbys have just said of themselves, while another size is ordered or a member that
+/// still votes is to leave.
 final class RollCall {
     /// Three rounds.
     private static final long LAPSE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -39,6 +40,23 @@ final class RollCall {
                         .thenComparing(Comparator.naturalOrder()))
                 .limit(Present.MAX_HEARD)
                 .toList();
+    }
+
+    /// Whether it has said that it could not vote. A node of release 4.0.0 says nothing.
+    boolean isUnfit(String node) {
+        Heard heard = byNode.get(node);
+        return heard != null && flawIn(heard.said()).isPresent();
+    }
+
+    /// Whether both have spoken, and one does not hear the other.
+    boolean areApart(String one, String other) {
+        Heard first = byNode.get(one);
+        Heard second = byNode.get(other);
+        return first != null
+                && second != null
+                && !one.equals(other)
+                && !(first.said().hears().contains(other)
+                        && second.said().hears().contains(one));
     }
 
     /// @param complaints this member's own, which outweigh what a node says of itself

@@ -31,12 +31,14 @@ final class SwapPlanner {
     private static final long READY_TICKS = Attestation.FRESH_TICKS / 2;
 
     private final SigningDomain domain;
+    private final RollCall roll;
     private final SortedMap<String, Attestation.Signed> latest = new TreeMap<>();
     private final Map<String, Moment> readySince = new HashMap<>();
     private final Map<String, Long> heardMillis = new HashMap<>();
     private long runMillis;
 
-    SwapPlanner(SigningDomain domain) {
+    SwapPlanner(SigningDomain domain, RollCall roll) {
+        this.roll = roll;
         this.domain = domain;
     }
 
@@ -150,7 +152,10 @@ final class SwapPlanner {
         Optional<Act.OfSeats> best = Optional.empty();
         for (String member : leaving) {
             if (moves.size() == mostAtOnce(state)) break;
-            Optional<Move> move = choice.replacement(member, standbys, moves);
+            List<String> useful = standbys.stream()
+                    .filter(standby -> keepsAQuorum(moves, new Move(member, standby), state.roster()))
+                    .toList();
+            Optional<Move> move = choice.replacement(member, useful, moves);
             if (move.isEmpty()) continue;
             moves.add(move.get());
             Optional<Act.OfSeats> act = actFor(Move.together(moves), state, now);
@@ -158,6 +163,32 @@ final class SwapPlanner {
             else moves.removeLast();
         }
         return best;
+    }
+
+    /// Whether a member may not stay, though it has not cheated.
+    static boolean isAVoterToLeave(Roster roster) {
+        return roster.committee().members().stream().anyMatch(member -> leavesInGoodFaith(member.name(), roster));
+    }
+
+    private static boolean leavesInGoodFaith(String member, Roster roster) {
+        Node node = roster.requireNode(member);
+        return !roster.mayHoldSeat(node) && !roster.bank(node.bank()).barred();
+    }
+
+    /// The quorum may need a leaver's vote. Then its successor must be able to vote, and be in touch with the rest. A
+    /// liar that denies this does no more than if it did not attest.
+    private boolean keepsAQuorum(List<Move> beside, Move move, Roster roster) {
+        if (!leavesInGoodFaith(move.leaving(), roster)) return true;
+        Reseating seats =
+                Move.together(Stream.concat(beside.stream(), Stream.of(move)).toList());
+        List<String> able = seats.appliedTo(roster.committee()).stream()
+                .filter(node -> latest.containsKey(node) && !roll.isUnfit(node))
+                .toList();
+        long inTouch = able.stream()
+                .filter(node -> seats.joining().stream().noneMatch(newcomer -> roll.areApart(node, newcomer)))
+                .count();
+        return Math.max(able.stream().filter(roster::isSeated).count(), inTouch)
+                >= roster.committee().quorum();
     }
 
     /// How many swaps one act could make if every standby were ready.

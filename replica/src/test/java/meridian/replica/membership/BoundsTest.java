@@ -140,7 +140,7 @@ class BoundsTest {
     @Test
     void membersPleadASecondLaterForEachEpochOfDebt() {
         useUpEpochsOfNode1();
-        var planner = new SwapPlanner(ledger.domain);
+        var planner = new SwapPlanner(ledger.domain, new RollCall());
         var absent = List.of(new Complaint("node-1", ABSENT));
         for (int debt = 0; debt < 20; debt++) {
             ledger.pass(Duration.ofMinutes(1));

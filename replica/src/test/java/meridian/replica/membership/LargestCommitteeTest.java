@@ -23,7 +23,7 @@ class LargestCommitteeTest {
     private static final int STANDBYS = 10;
 
     private final Consortium ledger = new Consortium(1, SEATS + 1, LargestCommitteeTest::nodesOf);
-    private final SwapPlanner planner = new SwapPlanner(ledger.domain);
+    private final SwapPlanner planner = new SwapPlanner(ledger.domain, new RollCall());
 
     /// The last bank has all the standbys, since only so many can govern.
     private static List<BankSecrets.NodePlan> nodesOf(int bank) {

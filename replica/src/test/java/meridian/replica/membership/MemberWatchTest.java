@@ -99,7 +99,7 @@ class MemberWatchTest {
             for (int member = 2; member <= lastSigner; member++) sign(member, height);
             if (height > trailingBlocks) sign(7, height - trailingBlocks);
             if (trailingBlocks != DEAD) watch.received("node-7", new Heartbeat(1, 1, false, 0, 0, 0, 0));
-            complaints = watch.look(consortium.roster(), height * STEP.toNanos());
+            complaints = watch.look(consortium.roster(), 0, height * STEP.toNanos());
         }
         return complaints;
     }

@@ -214,7 +214,7 @@ class ReseatTest {
     }
 
     private SwapPlanner plannerWith(Act.Reseat act) {
-        var planner = new SwapPlanner(ledger.domain);
+        var planner = new SwapPlanner(ledger.domain, new RollCall());
         act.attestations().forEach(planner::add);
         return planner;
     }

@@ -18,7 +18,6 @@ import meridian.protocol.message.Message;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
-import meridian.replica.follower.FollowerSettings;
 import meridian.replica.membership.Membership;
 import meridian.testkit.adversary.Whisperer;
 import meridian.testkit.simulation.Consortium;
@@ -139,6 +138,19 @@ class ResizeTest {
         assertWaits(consortium, "standby-1 cannot sync");
     }
 
+    @Test
+    void aBankWhoseGatewayReachesNoNewcomerGoesOnPaying() {
+        var consortium = Simulation.withSeed(1).standbys(6).banks(1).start();
+        var gateway = List.of(consortium.bank(0).gateway());
+        consortium.network().cutOneWay(consortium.nodes(Role.STANDBY), gateway);
+        consortium.network().cutOneWay(gateway, consortium.nodes(Role.STANDBY));
+
+        assertGoesOnWith(consortium, 10);
+
+        assertEquals(10, consortium.committee().size());
+        Plots.assertServes(consortium);
+    }
+
     /// Ten seats bear three faults, and would have four.
     @Test
     void growthWaitsIfLiarsThatFallSilentWouldLeaveNoQuorum() {
@@ -163,8 +175,7 @@ class ResizeTest {
     @ParameterizedTest
     @ValueSource(ints = {300, 1000})
     void theCommitteeGrowsThoughEveryDiskIsSlow(int syncMillis) {
-        var consortium = SlowDisksTest.busy(
-                Simulation.withSeed(1).standbys(3).tuned(tuning -> tuning.with(FollowerSettings.defaults())));
+        var consortium = SwapsAndDisksTest.busy(Simulation.withSeed(1).standbys(3));
         consortium.nodes().forEach(node -> node.disk().steadySyncs(ofMillis(syncMillis)));
 
         order(consortium, 7);

@@ -3,7 +3,6 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,7 +15,6 @@ import meridian.protocol.roster.Parameter;
 import meridian.protocol.vote.Vote;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.seat.OrderingSettings;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
@@ -136,7 +134,6 @@ class SlowDisksTest {
 
     /// The disks differ by about one part in a hundred, so that their syncs drift apart as real ones do.
     @Test
-    @KnownBug("which was slow")
     void nobodyIsSwappedOutWhenAllDisksAreEquallySlow() {
         Consortium consortium = busy(Simulation.withSeed(1).standbys(1).parameter(Parameter.SLOWNESS_MILLIS, 3000));
         consortium.runFor(ofSeconds(1));
@@ -147,7 +144,7 @@ class SlowDisksTest {
 
         var _ = consortium.runUntil(ofSeconds(100), () -> consortium.committee().epoch() > epoch);
 
-        promise(() -> assertEquals(members, consortium.members(), SwapTest.acts(consortium)::toString));
+        assertEquals(members, consortium.members(), SwapTest.acts(consortium)::toString);
     }
 
     @Test
