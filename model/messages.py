@@ -11,6 +11,7 @@ Exits with 0 if the rules hold, and each weakening breaks them.
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import product, takewhile
 from typing import NamedTuple, TypeVar
 
 DEADLINE, LEASE, END = 2, 1, 3  # in ticks of the ledger's clock
@@ -164,6 +165,48 @@ def search(without: str) -> tuple[bool, str]:
                    lambda state: bool(state.gateways[1].promised and paid_before(state, END)))
 
 
+class Row(NamedTuple):
+    """From version 4 of the rules on, reservations are on the ledger. Gateways keep nothing, and read any past."""
+    now: int = 0
+    used: tuple[tuple[bool, int] | None, ...] = (None, None)  # each payer's id: whether it paid, and when
+    places: tuple[tuple[int, int], ...] = ()  # a payer and its deadline
+    accepted: frozenset[tuple[int, int]] = frozenset()  # the same
+
+
+ROW_WEAKENINGS = {
+    "sent": "an offer is accepted once its reservation is sent, whoever gets the place",
+    "clock": "a reservation is passed once it expires, whatever the feed has shown",
+    "credits": "a reservation that has paid is passed with no look among the credits",
+}
+
+
+def search_reservations(without: str) -> tuple[bool, str]:
+    def row_steps(state: Row) -> Iterator[Row]:
+        if state.now < END:
+            yield state._replace(now=state.now + 1)
+        for offer in product(PAYERS, (DEADLINE, RESTAMPED)):
+            payer, deadline = offer
+            if state.used[payer] is None:
+                for pays in {False, offer in state.accepted and state.now <= deadline}:
+                    yield state._replace(used=put(state.used, payer, (pays, state.now)))
+            for read in range(state.now + 1):
+                seen = {bank: use[0] for bank, use in enumerate(state.used) if use is not None and use[1] < read}
+                earlier = takewhile(offer.__ne__, state.places)
+                is_free = all(bank == payer or bank in seen or until < (state.now if without == "clock" else read)
+                              for bank, until in earlier)
+                if is_free and offer not in state.places:
+                    yield state._replace(places=(*state.places, offer))
+                if (offer in state.places or without == "sent") and (not any(seen.values()) or without == "credits"):
+                    if is_free or without == "sent":
+                        yield state._replace(accepted=state.accepted | {offer})
+
+    def paid(state: Row) -> int:
+        return sum(use is not None and use[0] for use in state.used)
+
+    return explore(Row(), row_steps, lambda state: "the payee is credited twice" if paid(state) > 1 else None,
+                   lambda state: paid(state) == 1 and len({payer for payer, _ in state.accepted}) == 2)
+
+
 class Part(NamedTuple):
     """One copy of a return."""
     name: str
@@ -311,6 +354,7 @@ def search_names(without: str) -> tuple[bool, str]:
 def main() -> int:
     is_sound = True
     for title, run, weakenings in (("messages", search, WEAKENINGS), ("returns", search_returns, RETURN_WEAKENINGS),
+                                   ("reservations", search_reservations, ROW_WEAKENINGS),
                                    ("covers", search_covers, COVER_WEAKENINGS), ("names", search_names, NAMING_WEAKENINGS)):
         holds, said = run("")
         print(f"{title}: {said}", flush=True)

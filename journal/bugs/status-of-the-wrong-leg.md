@@ -8,10 +8,12 @@
 
 **Fix.** `Statuses` gathers all legs, settled or on offer, and keeps those between the request's banks, in the direction that its agents give, and with its amount and currency. It gives a final status only if one is left. Another bank's plain transfer, under an id that a message could have, counts only if the request gives more than that.
 
-**Not chosen.** Requiring the direction. A request with only a UETR and an `InstdAgt` is the same bytes for both ways, and the manual and the standard each use it for one. It gets the only leg between the two banks that the gateway knows. That can be the other bank's, if it has sent a message under the same UETR while this bank's own is unsent, or on offer at its other gateway.
+That left a request with no direction, which got the only leg that the gateway knew, whichever way it went. Each form now has one meaning. With an `InstgAgt` the payment went from there, as in the standard. With only an `InstdAgt` it came from there, as the manual of 4.0.0 says. A leg the other way gives `PDNG`, `other_direction`.
+
+**Not chosen.** `PDNG` for every request with no `DbtrAgt`, which would break the documented request.
 
 **Cost.** A request that gives no direction and finds only the bank's own cancel waits 0.5 s, or 2 s at a gateway that has just begun to listen, for an offer that may still arrive.
 
 **Test.** `StatusRequestsApiTest.theLegOnwardNeverAnswersForALegThatIsStillOnOffer` and `thePayeesCentUnderItsUetrNeverSettlesAPayment`.
 
-**Checked** by a model that did not write the fix, by reading. The two changed expectations of `StatusRequestsApiTest` are as strict as before, and the meddling seeds only add work and a check. The doubt that is left is real, since both meanings are the same bytes. But it has a cure: `PDNG` for every request with no direction. It is kept for the sake of existing callers, and is no true limit.
+`aRequestNeverGetsTheLegThatWentTheOtherWay` shows the second step.

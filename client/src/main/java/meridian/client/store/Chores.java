@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Runs tasks one at a time and in order, on a thread that it has only meanwhile. A task that hangs holds up only
 /// those behind it.
-final class Chores implements Executor {
+public final class Chores implements Executor {
     private static final Executor THREADS = SpareThreads.named("gateway-store");
     private static final ScheduledExecutorService CLOCK = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("gateway-store-clock").daemon().factory());

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Case {
     private static final int MAX_LINES = 4;
 
+    /// About the most that the texts take which are read from an offer.
+    static final int MAX_FIELDS_BYTES = 16 << 10;
+
     final Ticket ticket;
     final String messageId;
     final Seal seal;
@@ -44,6 +47,7 @@ final class Case {
     final SequencedSet<Line> lines = new LinkedHashSet<>();
 
     final Route route;
+    final Reservations.Progress reservation = new Reservations.Progress();
 
     private final String version;
     private final String settlementDate;
@@ -51,6 +55,9 @@ final class Case {
     private final Hash content;
     private final boolean isNamed;
     private final boolean hasUetr;
+
+    /// What it takes without its message.
+    final int restWeight;
 
     Bytes xml;
     int weight;
@@ -85,7 +92,8 @@ final class Case {
         this.message = message;
         this.number = number;
         xml = offer.xml();
-        weight = xml.size() + Room.OVERHEAD_BYTES;
+        restWeight = Room.OVERHEAD_BYTES + Math.min(2 * xml.size(), MAX_FIELDS_BYTES);
+        weight = xml.size() + restWeight;
         var transaction = message.transactions().getFirst();
         Identity identity = transaction.identity();
         messageId = message.id();
@@ -149,7 +157,7 @@ final class Case {
 
     /// Charges can make one route's amount less than another's. But any bank may know a UETR, and must not end its
     /// payment with a cent.
-    private boolean isCoveredBy(long otherAmount) {
+    boolean isCoveredBy(long otherAmount) {
         return otherAmount >= amount - amount / 2;
     }
 
@@ -171,6 +179,11 @@ final class Case {
 
     boolean isAccepted() {
         return code != null && code.isEmpty();
+    }
+
+    /// Whether its acceptance is still of use.
+    boolean mayBeAccepted() {
+        return isAccepted() && fate == null && !lines.isEmpty();
     }
 
     boolean isKnownToSystem() {

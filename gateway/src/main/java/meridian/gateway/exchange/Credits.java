@@ -39,6 +39,12 @@ final class Credits {
     /// `ACSC` the customer would be credited twice.
     private static final Verdict OTHER_REF = Verdict.rejected("AM05", "paid_under_another_ref");
 
+    /// By a cancel that seals nothing, and so ends every offer of its id alike.
+    private static final Verdict CANCELLED = Verdict.rejected("DS02", "cancelled");
+
+    /// Of one payer under one id. An honest one makes no more.
+    private static final int MOST_OUSTED = 16;
+
     static final Duration PAGE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
 
@@ -56,9 +62,8 @@ final class Credits {
         void reading(long timeMs);
 
         /// A credit was accepted if its reference says that this bank was asked.
-        ///
-        /// @param known the fates of its id until now
-        void credited(Fate credit, List<Fate> known, boolean wasAccepted);
+
+        void credited(Fate credit, boolean wasAccepted);
 
         /// A page has been read through this height, and its credits are in the store.
         void advanced(long height);
@@ -163,19 +168,45 @@ final class Credits {
         for (Fate fate : known) {
             if (fate.payer() != ticket.payer()) continue;
             if (fate.ref().equals(ticket.ref())) return fate;
+            // That the id went to something else than another offer does not say that it is not this one's.
+            if (fate.verdict().equals(ID_REUSED)) continue;
+            if (fate.verdict().equals(CANCELLED)) return endedBy(fate, ticket, amount, CANCELLED);
             boolean paidAsMuch = fate.isCredit()
                     && Ticket.Ref.of(ticket.payer(), ticket.id(), ticket.seal(), fate.amount())
                             .equals(ticket.ref());
-            return Fate.unpaid(ticket, amount, paidAsMuch ? OTHER_REF : ID_REUSED, fate.height(), fate.index());
+            return endedBy(fate, ticket, amount, paidAsMuch ? OTHER_REF : ID_REUSED);
         }
         return null;
+    }
+
+    private static Fate endedBy(Fate other, Ticket ticket, long amount, Verdict verdict) {
+        return new Fate(
+                ticket.payer(),
+                ticket.id(),
+                ticket.ref(),
+                amount,
+                verdict,
+                null,
+                other.pass(),
+                true,
+                other.height(),
+                other.index());
     }
 
     /// Keeps what a receipt has shown, which the feed does not.
     void remember(Fate unpaid) {
         List<Fate> known = store.fatesOf(unpaid.id());
-        if (known.stream().noneMatch(fate -> fate.payer() == unpaid.payer()))
-            store.write(Map.of(unpaid.id(), with(known, unpaid)), List.of(), next);
+        List<Fate> payers =
+                known.stream().filter(fate -> fate.payer() == unpaid.payer()).toList();
+        boolean isOusted = unpaid.verdict().equals(ID_REUSED);
+        boolean isImplied = payers.stream()
+                .anyMatch(fate ->
+                        fate.ref().equals(unpaid.ref()) || !fate.verdict().equals(ID_REUSED));
+        if (isImplied || (isOusted && payers.size() >= MOST_OUSTED)) return;
+        List<Fate> all = isOusted || payers.isEmpty()
+                ? with(known, unpaid)
+                : Stream.concat(Stream.of(unpaid), known.stream()).toList();
+        store.write(Map.of(unpaid.id(), all), List.of(), next);
     }
 
     private void ask() {
@@ -232,7 +263,7 @@ final class Credits {
             if (known.stream().noneMatch(fate -> fate.payer() == credit.payer()))
                 changed.put(credit.id(), with(known, credit));
             else if (!known.contains(credit)) continue;
-            listener.credited(credit, known, hasSeal && Seal.isAccepted(entry.reference()));
+            listener.credited(credit, hasSeal && Seal.isAccepted(entry.reference()));
         }
         next = new Position(page.throughHeight() + 1, restarts);
         store.write(changed, named, next);

@@ -1,10 +1,7 @@
 package meridian.gateway.exchange;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -56,8 +53,11 @@ final class Desk implements Credits.Listener {
     /// An offer that is open for this long has outlived the usual limit, so its payer is asked.
     private static final long OVERDUE_NANOS = 10_000_000_000L;
 
-    /// Beyond these, one of the payer with the most is forgotten, and only its ticket finds the outcome.
-    private static final int MAX_OVERDUE = 50_000;
+    /// An overdue offer that has no room in these is forgotten, and only its ticket finds the outcome.
+    private static final long MAX_OVERDUE_BYTES = 512 << 20;
+
+    /// With more overdue, a payer's pacs.009 is not accepted, since each costs only this bank an operation.
+    private static final int MOST_UNPAID = 5_000;
 
     private static final int OVERDUE_AT_ONCE = 64;
     private static final String DUPLICATE = "AM05";
@@ -83,6 +83,7 @@ final class Desk implements Credits.Listener {
     private final Set<Case> inDoubt = new LinkedHashSet<>();
 
     private final Room room;
+    private final Room overdue;
     private final Outcomes outcomes;
     private final Unreadable unreadable;
     private final Map<Integer, Inquiries> inquiries = new LinkedHashMap<>();
@@ -110,11 +111,12 @@ final class Desk implements Credits.Listener {
         this.translator = translator;
         this.tray = tray;
         credits = new Credits(gateway, loop, store, this);
-        notary = new Notary(gateway, loop, credits::readMs);
+        notary = new Notary(gateway, loop, credits);
         readers = new OfferReaders(gateway.genesis(), loop, helpers, unreadable, this::take);
         this.post = post;
         this.unreadable = unreadable;
         room = new Room(gateway, MAX_BYTES, heap);
+        overdue = new Room(gateway, MAX_OVERDUE_BYTES, heap);
         outcomes = new Outcomes(gateway, loop, tray, spool, this::isRetold);
         reviewedNanos = confirmedNanos = loop.nanoTime() - REVIEW_NANOS;
     }
@@ -187,8 +189,12 @@ final class Desk implements Credits.Listener {
                         && !each.ticket.ref().equals(ticket.ref()))
                 .count();
         return others < MOST_UNDER_AN_ID
-                && room.admits(ticket.payer(), made.weight)
-                && (made.needsNoVerdict() || !outcomes.isClogged());
+                && room.admits(ticket.payer(), made.weight, tray.isPolled())
+                && (made.needsNoVerdict() ? hasFewOverdue(ticket.payer()) : !outcomes.isClogged());
+    }
+
+    private boolean hasFewOverdue(int payer) {
+        return inquiriesAt(payer).awaited() < MOST_UNPAID && overdue.admits(payer, Case.MAX_FIELDS_BYTES);
     }
 
     private long nowMs() {
@@ -231,8 +237,8 @@ final class Desk implements Credits.Listener {
 
     /// This alone tells of a credit, so a late copy of its offer tells nothing again.
     @Override
-    public void credited(Fate credit, List<Fate> known, boolean wasAccepted) {
-        boolean isTold = wasAccepted && standsAlone(credit, known);
+    public void credited(Fate credit, boolean wasAccepted) {
+        boolean isTold = wasAccepted && standsAlone(credit);
         for (Case offer : List.copyOf(openUnder(credit.id()))) {
             var _ = weigh(offer, List.of(credit));
             if (credit.equals(offer.fate) && (offer.isKnownToSystem() || outcomes.isOwed(credit)))
@@ -242,19 +248,15 @@ final class Desk implements Credits.Listener {
     }
 
     /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it could
-    /// be taken for the payment of another offer under its id.
-    private boolean standsAlone(Fate credit, List<Fate> earlier) {
+    /// be taken for the payment of its payer's open offer. No other bank can hide it.
+    private boolean standsAlone(Fate credit) {
         return openUnder(credit.id()).stream()
-                        .filter(offer -> !offer.ticket.ref().equals(credit.ref()))
-                        .noneMatch(offer -> offer.ticket.payer() == credit.payer() || offer.amount != credit.amount())
-                && earlier.stream().allMatch(fate -> fate.amount() == credit.amount());
+                .noneMatch(offer -> offer.ticket.payer() == credit.payer()
+                        && !offer.ticket.ref().equals(credit.ref()));
     }
 
     private boolean isRetold(FeedEntry entry) {
-        if (!credits.isAcceptedCredit(entry)) return false;
-        Fate credit = Fate.ofCredit(entry, true);
-        List<Fate> known = credits.fatesOf(credit.id());
-        return known.contains(credit) && standsAlone(credit, known.subList(0, known.indexOf(credit)));
+        return credits.isAcceptedCredit(entry) && standsAlone(Fate.ofCredit(entry, true));
     }
 
     @Override
@@ -374,23 +376,22 @@ final class Desk implements Credits.Listener {
     private void lapse(Case offer) {
         if (!weigh(offer, credits.fatesOf(offer.ticket.id())) && offer.fate != null) return;
         putAway(offer);
+        int payer = offer.ticket.payer();
+        boolean isShown = offer.isKnownToSystem();
+        boolean isKept = (offer.isAdmitted || isShown) && overdue.admits(payer, offer.restWeight, isShown);
         offer.isOverdue = true;
-        if (!offer.isAdmitted && !offer.isKnownToSystem()) {
-            forget(offer);
-            return;
-        }
-        inquiriesAt(offer.ticket.payer()).await(offer.ticket);
-        if (open.size() - byDeadline.size() <= MAX_OVERDUE) return;
-        Inquiries most = Collections.max(inquiries.values(), Comparator.comparingInt(Inquiries::awaited));
-        forget(requireNonNull(open.get(most.longestAwaited())));
+        overdue.charge(payer, offer.restWeight);
+        if (isKept) inquiriesAt(payer).await(offer.ticket);
+        else forget(offer);
     }
 
     private void unpaid(Ticket ticket, Receipt receipt) {
         Case offer = open.get(ticket.ref());
         // The bank's system may have spoiled a ticket.
         if (offer != null && !(offer.ticket.id().equals(ticket.id()) && offer.ticket.payer() == ticket.payer())) return;
-        Verdict verdict =
-                receipt.outcome() == Outcome.APPLIED ? Credits.ID_REUSED : Verdict.ofUnpaid(receipt, ticket.unsalted());
+        Verdict verdict = receipt.outcome() == Outcome.APPLIED || ticket.isOustedBy(receipt.operation())
+                ? Credits.ID_REUSED
+                : Verdict.ofUnpaid(receipt, ticket.unsalted());
         Fate fate = Fate.unpaid(ticket, offer == null ? 0 : offer.amount, verdict, receipt.proof());
         if (offer == null) credits.remember(fate);
         else end(offer, fate);
@@ -434,11 +435,13 @@ final class Desk implements Credits.Listener {
     private void close(Case offer) {
         open.remove(offer.ticket.ref());
         byId.computeIfPresent(offer.ticket.id(), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
-        if (offer.isOverdue) inquiriesAt(offer.ticket.payer()).giveUp(offer.ticket.ref());
+        if (!offer.isOverdue) return;
+        overdue.charge(offer.ticket.payer(), -offer.restWeight);
+        inquiriesAt(offer.ticket.payer()).giveUp(offer.ticket.ref());
     }
 
-    private void forget(Case overdue) {
-        close(overdue);
-        names.forget(overdue);
+    private void forget(Case offer) {
+        close(offer);
+        names.forget(offer);
     }
 }

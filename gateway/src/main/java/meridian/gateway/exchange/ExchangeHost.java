@@ -6,14 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
@@ -25,6 +23,7 @@ import meridian.gateway.iso.Translator;
 import meridian.protocol.port.Loop;
 import meridian.transport.io.Addresses;
 import meridian.transport.loop.ThreadLoop;
+import org.jspecify.annotations.Nullable;
 
 /// Runs the [Lives] of one bank's [Exchange] on real threads and files. Until the first, the bank has no thread,
 /// connection or file for it.
@@ -34,20 +33,14 @@ public final class ExchangeHost implements AutoCloseable {
     private static final Executor IN_A_MINUTE =
             CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES, LetterShelf.CALLERS);
 
-    /// Shared by all the banks of a process, and each made when one first needs it.
-    private static final Map<Integer, Loop> THREADS = new ConcurrentHashMap<>();
-
     /// The banks that this process has served.
     private static final Set<Integer> HOSTED = ConcurrentHashMap.newKeySet();
 
-    private static final int MAX_THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-
-    /// Banks take the threads in turn, since those of one process may all have numbers that are alike.
-    private static final AtomicInteger BEGUN = new AtomicInteger();
+    private static final int HELPING_THREADS =
+            Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 4);
 
     private static final Executor HELPERS = Executors.newFixedThreadPool(
-            Math.ceilDiv(MAX_THREADS, 2),
-            Thread.ofPlatform().name("offers-", 0).daemon().factory());
+            HELPING_THREADS, Thread.ofPlatform().name("offers-", 0).daemon().factory());
 
     private final Gateway gateway;
     private final Path folder;
@@ -58,6 +51,7 @@ public final class ExchangeHost implements AutoCloseable {
     private final LetterShelf shelf;
     private final SaltKeys keys;
     private final Supplier<Translator> translator;
+    private final Machine machine = new Machine();
     private final Lives lives;
     private final AtomicLong sentRunOut = new AtomicLong();
     private final AtomicLong receivedRunOut = new AtomicLong();
@@ -82,7 +76,7 @@ public final class ExchangeHost implements AutoCloseable {
                 side -> (side == Spool.Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet(),
                 bank -> bank != gateway.bank() && HOSTED.contains(bank));
         HOSTED.add(gateway.bank());
-        lives = new Lives(gateway, new Machine());
+        lives = new Lives(gateway, machine);
     }
 
     /// Begins at once if an earlier process had, so that the index of credits keeps up and waiting messages go out.
@@ -149,17 +143,26 @@ public final class ExchangeHost implements AutoCloseable {
 
     @Override
     public void close() {
+        isClosed = true;
         lives.close()
+                .whenComplete((_, _) -> machine.stop())
+                .copy()
                 .completeOnTimeout(null, CLOSING.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 
     private final class Machine implements Lives.Ground {
+        /// The bank's own, since it waits for the bank's disk.
+        private @Nullable ThreadLoop thread;
+
         @Override
-        public Loop thread() {
-            return THREADS.computeIfAbsent(
-                    Math.floorMod(BEGUN.getAndIncrement(), MAX_THREADS),
-                    number -> new ThreadLoop("messages-" + number));
+        public synchronized Loop thread() {
+            if (thread == null) thread = new ThreadLoop("messages-" + gateway.bank());
+            return thread;
+        }
+
+        synchronized void stop() {
+            if (thread != null) thread.stop();
         }
 
         @Override

@@ -13,12 +13,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.client.store.Chores;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -30,17 +30,27 @@ import org.jspecify.annotations.Nullable;
 
 /// The [Spool] in a gateway's data folder, with a file for each message. A failing disk is logged, and its callers try
 /// again.
-record FolderSpool(Path folder, Path markFile, LetterShelf shelf, Consumer<Side> runOut, IntPredicate isNeighbour)
-        implements Spool {
+final class FolderSpool implements Spool {
     private static final System.Logger LOG = System.getLogger(FolderSpool.class.getName());
     private static final Pattern NAME =
             Pattern.compile("(TO|PAID|FROM)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
 
-    /// So that no loop waits for a sync. They serve all the banks of a process, and one item always has the same.
-    private static final List<Executor> WRITERS = Stream.<Executor>generate(() -> Executors.newSingleThreadExecutor(
-                    Thread.ofPlatform().daemon().name("spool").factory()))
-            .limit(8)
-            .toList();
+    /// So that no loop waits for a sync, and no other bank for this one's disk. One item always has the same.
+    private final List<Chores> writers = Stream.generate(Chores::new).limit(8).toList();
+
+    private final Path folder;
+    private final Path markFile;
+    private final LetterShelf shelf;
+    private final Consumer<Side> runOut;
+    private final IntPredicate isNeighbour;
+
+    FolderSpool(Path folder, Path markFile, LetterShelf shelf, Consumer<Side> runOut, IntPredicate isNeighbour) {
+        this.folder = folder;
+        this.markFile = markFile;
+        this.shelf = shelf;
+        this.runOut = runOut;
+        this.isNeighbour = isNeighbour;
+    }
 
     @Override
     public List<Item> items(Side side) {
@@ -121,8 +131,7 @@ record FolderSpool(Path folder, Path markFile, LetterShelf shelf, Consumer<Side>
 
     @Override
     public CompletableFuture<Boolean> putMark(Mark mark) {
-        return CompletableFuture.supplyAsync(
-                () -> write(markFile, encode(mark)), WRITERS.get(Math.floorMod(markFile.hashCode(), WRITERS.size())));
+        return CompletableFuture.supplyAsync(() -> write(markFile, encode(mark)), writers.getFirst());
     }
 
     private static byte[] encode(Mark mark) {
@@ -163,8 +172,8 @@ record FolderSpool(Path folder, Path markFile, LetterShelf shelf, Consumer<Side>
                 bytes);
     }
 
-    private static Executor writerOf(Item item) {
-        return WRITERS.get(Math.floorMod(item.ref().low(), WRITERS.size()));
+    private Executor writerOf(Item item) {
+        return writers.get(Math.floorMod(item.ref().low(), writers.size()));
     }
 
     private void report(String verb, IOException failure) {

@@ -74,10 +74,6 @@ final class Inquiries {
         return awaited.size();
     }
 
-    Ticket.Ref longestAwaited() {
-        return awaited.firstEntry().getKey();
-    }
-
     /// It leaves room for what the bank's system asks.
     void remind() {
         for (int i = 0; i < REMINDERS_AT_ONCE && !awaited.isEmpty() && asked.size() < MAX_ASKED / 2; i++) {

@@ -7,38 +7,44 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.function.LongSupplier;
 import meridian.client.Reservation;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
+import meridian.protocol.agent.AgentView;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.port.Loop;
-import org.jspecify.annotations.Nullable;
 
-/// Sends the payee's verdicts, with one signature for all those of a tick. An acceptance leaves only once the bank's
-/// writer has reserved the payment for that payer. It belongs to the exchange's loop.
+/// Sends the payee's verdicts, with one signature for all those of a tick. An acceptance leaves only once the payment
+/// is reserved for that payer: [on the ledger][Reservations], or before version 4 of the rules by a short lease of the
+/// bank's writer. It belongs to the exchange's loop.
 final class Notary {
     /// Each tick costs a signature here, and a frame and a check at every payer in it.
     private static final long TICK_NANOS = 6_000_000;
 
     private static final Duration WRITER_TIMEOUT = Duration.ofMillis(500);
 
+    /// A lease ends within this time of the last proof that the rules have not switched. So for as long after the
+    /// switch, an acceptance needs both kinds of reservation.
+    private static final long OVERLAP_MS = 10_000;
+
     private record Due(SignedVerdict.Word word, List<Line> lines) {}
 
     private final Gateway gateway;
     private final Loop loop;
-    private final LongSupplier readMs;
+    private final Credits credits;
+    private final Reservations reservations;
     private final List<Due> unsigned = new ArrayList<>();
     private final SequencedSet<Case> wanted = new LinkedHashSet<>();
     private final SequencedSet<Case> deferred = new LinkedHashSet<>();
     private boolean isReserving;
     private long nextSigningNanos;
 
-    /// @param readMs no case that is open has been credited in a block from before this time
-    Notary(Gateway gateway, Loop loop, LongSupplier readMs) {
+    Notary(Gateway gateway, Loop loop, Credits credits) {
         this.gateway = gateway;
         this.loop = loop;
-        this.readMs = readMs;
+        this.credits = credits;
+        reservations = new Reservations(gateway, loop, credits);
         nextSigningNanos = loop.nanoTime();
     }
 
@@ -51,7 +57,7 @@ final class Notary {
         planReserving();
     }
 
-    /// The feed has gone on, so the writer may now grant what it would not.
+    /// The feed has gone on, so what could not be reserved may now be.
     void tryAgain() {
         wanted.addAll(deferred);
         deferred.clear();
@@ -65,35 +71,55 @@ final class Notary {
     }
 
     private void reserve() {
-        var cases = new ArrayList<Case>();
-        while (!wanted.isEmpty() && cases.size() < Reservation.MAX_AT_ONCE) {
+        AgentView view = gateway.agents();
+        CutOver fourth = view.fourth();
+        boolean needsLease =
+                fourth == null || (!fourth.isNone() && credits.readMs() <= fourth.timeMillis() + OVERLAP_MS);
+        var forLedger = new ArrayList<Case>();
+        var forWriter = new ArrayList<Case>();
+        while (!wanted.isEmpty() && forLedger.size() + forWriter.size() < Reservation.MAX_AT_ONCE) {
             Case next = wanted.removeFirst();
-            if (next.fate == null && next.isAccepted()) cases.add(next);
+            if (!next.mayBeAccepted() || next.reservation.isUnderWay()) continue;
+            if (fourth != null && !next.reservation.isReserved())
+                (reservations.mayTry(next) ? forLedger : deferred).add(next);
+            else if (needsLease) forWriter.add(next);
+            else sendAcceptance(next, next.ticket.deadlineMs());
         }
-        List<Reservation> wishes = cases.stream()
-                .map(each -> new Reservation(each.payment, each.ticket.payer(), each.ticket.deadlineMs()))
-                .toList();
-        var _ = gateway.post()
-                .reserve(wishes, readMs.getAsLong(), WRITER_TIMEOUT)
-                .whenComplete((times, _) -> loop.post(() -> reserved(cases, times)));
+        reservations.advance(forLedger, each -> {
+            if (each.reservation.isReserved()) accept(each);
+            else deferred.add(each);
+        });
+        if (forWriter.isEmpty()) reserved();
+        else lease(forWriter, fourth == null ? view.timeMillis() + OVERLAP_MS : Long.MAX_VALUE);
     }
 
-    private void reserved(List<Case> cases, @Nullable List<Long> times) {
-        for (int i = 0; i < cases.size(); i++) {
-            Case each = cases.get(i);
-            long payByMs = times == null ? Reservation.NOT_YET : times.get(i);
-            if (payByMs == Reservation.NOT_YET) deferred.add(each);
-            else
-                send(
-                        each,
-                        new SignedVerdict.Word(
-                                each.ticket.ref(),
-                                "",
-                                requireNonNull(each.account).number(),
-                                payByMs));
-        }
+    private void lease(List<Case> cases, long latestMs) {
+        List<Reservation> wishes = cases.stream()
+                .map(each -> new Reservation(
+                        each.payment, each.ticket.payer(), Math.min(each.ticket.deadlineMs(), latestMs)))
+                .toList();
+        var _ = gateway.post()
+                .reserve(wishes, credits.readMs(), WRITER_TIMEOUT)
+                .whenComplete((times, _) -> loop.post(() -> {
+                    for (int i = 0; i < cases.size(); i++) {
+                        long payByMs = times == null ? Reservation.NOT_YET : times.get(i);
+                        if (payByMs == Reservation.NOT_YET) deferred.add(cases.get(i));
+                        else sendAcceptance(cases.get(i), payByMs);
+                    }
+                    reserved();
+                }));
+    }
+
+    private void reserved() {
         isReserving = false;
         planReserving();
+    }
+
+    private void sendAcceptance(Case offer, long payByMs) {
+        send(
+                offer,
+                new SignedVerdict.Word(
+                        offer.ticket.ref(), "", requireNonNull(offer.account).number(), payByMs));
     }
 
     private void send(Case offer, SignedVerdict.Word word) {

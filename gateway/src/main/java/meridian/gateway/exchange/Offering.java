@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import meridian.client.Answer;
@@ -84,7 +85,7 @@ record Offering(
 
         private final List<Payment> payments;
         private final List<byte[]> cuttings;
-        private final Map<Integer, Ticket.Ref> refs = new ConcurrentHashMap<>();
+        private final Map<Integer, Ticket> tickets = new ConcurrentHashMap<>();
         private final Map<Integer, SignedVerdict> said = new ConcurrentHashMap<>();
         /// Otherwise the payee's system gets a message once it is paid.
         private final boolean isShownFirst;
@@ -104,7 +105,7 @@ record Offering(
             int payee = payments.get(position).payeeBank();
             Instruction sent = pay.instruction();
             Ticket ticket = vouchers.issue(payee, pay.id(), sent.amount(), seal, sent.deadlineMs());
-            refs.put(position, ticket.ref());
+            tickets.put(position, ticket);
             var terms = new Offers.Terms(ticket.ref(), pay.id(), requireNonNull(sent.from()), payee, sent.amount());
             LongFunction<Ticket> again = deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, deadlineMs);
             var draft = new Offers.Draft(
@@ -184,11 +185,15 @@ record Offering(
             if (!isShownFirst) {
                 var _ = tellOf(position, settlement);
             }
-            Ticket.Ref ref = refs.get(position);
+            Ticket ticket = tickets.get(position);
+            if (ticket == null) return;
             int asked = payments.get(position).payeeBank();
+            Consumer<byte[]> toPayee = letter -> post.tell(asked, letter);
+            boolean isUsed = answer.status().isCertified() && settlement.id().equals(ticket.id());
             boolean isCredited = answer.isApplied() && payeeOf(position, settlement) == asked;
-            if (ref == null || !answer.status().isCertified() || isCredited) return;
-            vouchers.show(ref, answer, letter -> post.tell(asked, letter));
+            if (isUsed && !isCredited) vouchers.show(ticket.ref(), answer, toPayee);
+            else if (!isUsed && (answer.isApplied() || !settlement.similarAt().isEmpty()))
+                vouchers.endAsDuplicate(ticket, toPayee);
         }
 
         @Override

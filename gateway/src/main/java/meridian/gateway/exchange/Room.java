@@ -34,7 +34,14 @@ final class Room {
     }
 
     boolean admits(int bank, int weight) {
-        long half = Math.clamp(bytes + heap.share().freeBytes(), 4L * LEAST_ASSURED_BYTES, inAll) / 2;
+        return admits(bank, weight, false);
+    }
+
+    /// @param passesSoon whether it is an offer to a system that polls. All else can wait for days, and so leaves half
+    ///     of the process's room to those
+    boolean admits(int bank, int weight, boolean passesSoon) {
+        long free = heap.share().freeBytes() - (passesSoon ? 0 : heap.share().totalBytes() / 2);
+        long half = Math.clamp(bytes + free, 4L * LEAST_ASSURED_BYTES, inAll) / 2;
         long assured = Math.clamp(half / gateway.roster().banks().size(), LEAST_ASSURED_BYTES, half / 2);
         return new SharedRoom(half, assured).admits(weight, bytesByBank.getOrDefault(bank, 0L), bytes);
     }

@@ -40,6 +40,9 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
     /// paid.
     private static final String REJECTED_WITHOUT_UETR = "rejected_without_uetr";
 
+    /// Pending: the only payment that fits went the other way.
+    private static final String OTHER_DIRECTION = "other_direction";
+
     /// Any thread may call it. It fails as a [Gateway]'s read does.
     CompletableFuture<Pacs002.Entry> of(
             StatusRequest request, Settler settler, Translator translator, Duration timeout) {
@@ -188,6 +191,8 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
             boolean isCut = legs.stream().anyMatch(each -> each.doubt() == Obstacle.AMBIGUOUS_ORIGINAL);
             if (fitting.size() > 1 || mayMeanCover || isCut)
                 return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
+            if (sides.isAgainst(leg.payer() == bank)
+                    && request.original().placeInLedger().isEmpty()) return request.pending(id, OTHER_DIRECTION);
             Verdict verdict = leg.verdict();
             if (!verdict.isRejection() || !request.mayLackUetr())
                 return request.answer(

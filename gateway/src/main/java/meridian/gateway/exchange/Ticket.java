@@ -1,12 +1,14 @@
 package meridian.gateway.exchange;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.UUID;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.MalformedException;
@@ -83,6 +85,17 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
     /// Enough of its seal to write and read the reason of a cancel.
     Seal unsalted() {
         return new Seal(seal, "", ByteBuffer.wrap(voucher.array()).getInt());
+    }
+
+    /// Whether the operation that has its id is of something else. A cancel that seals nothing ends any offer.
+    boolean isOustedBy(Operation used) {
+        return switch (used) {
+            case Operation.Transfer transfer -> !ref.equals(Ref.of(payer, id, transfer.reference(), transfer.amount()));
+            case Operation.Cancel cancel ->
+                Seal.keyIdOf(cancel.reference()).isPresent()
+                        && !Arrays.equals(Seal.untagged(cancel.reference()), Seal.untagged(seal));
+            default -> true;
+        };
     }
 
     static UUID readId(Reader in) {

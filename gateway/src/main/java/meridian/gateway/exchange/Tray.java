@@ -25,6 +25,7 @@ public final class Tray {
     private static final long GATHERING_NANOS = 5_000_000;
 
     private static final Duration OFFER_PAUSE = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_POLLS = Duration.ofSeconds(3);
 
     /// The last one repeats.
     private static final List<Duration> PAUSES =
@@ -98,6 +99,7 @@ public final class Tray {
     private long polled;
     private long nextAck;
     private long nextPageNanos;
+    private long polledUntilNanos;
     private boolean isServingPlanned;
 
     /// @param firstAck drawn at random, so that another life's acknowledges nothing here
@@ -144,6 +146,11 @@ public final class Tray {
         if (polls.size() > MAX_POLLS) answer(polls.removeFirst());
         if (!timeout.isPositive() && polls.removeLastOccurrence(poll)) answer(poll);
         return poll.answer;
+    }
+
+    /// Whether the bank's system is at work on it.
+    boolean isPolled() {
+        return !polls.isEmpty() || now() < polledUntilNanos;
     }
 
     void tick() {
@@ -210,6 +217,7 @@ public final class Tray {
             else queue(slot);
         }
         nextPageNanos = now() + (handed.isEmpty() || hasDue() ? 0 : GATHERING_NANOS);
+        polledUntilNanos = now() + BETWEEN_POLLS.toNanos();
         long ack = nextAck++;
         if (!owed.isEmpty()) pages.put(ack, owed);
         if (pages.size() > PAGES_KEPT) pages.pollFirstEntry();

@@ -87,7 +87,7 @@ final class Vouchers {
         boolean isAbandoned = offers.isAbandoned(ticket);
         var _ = gateway.known(ticket.id(), PATIENCE)
                 .thenCompose(known -> known.isEmpty() && isAbandoned
-                        ? cancel(ticket).thenApply(Optional::of)
+                        ? cancel(ticket, Obstacle.NOT_PAID_IN_TIME).thenApply(Optional::of)
                         : completedFuture(known))
                 .thenAccept(known -> known.filter(answer -> answer.status().isCertified())
                         .ifPresent(answer -> show(ticket.ref(), answer, line::reply)));
@@ -104,9 +104,18 @@ final class Vouchers {
         var _ = letter.thenAccept(note -> loop.post(() -> send.accept(Note.encode(note))));
     }
 
+    /// Ends an offer that a copy has overtaken, which would otherwise seem to its payee to have come too late. Any
+    /// thread may call it.
+    void endAsDuplicate(Ticket ticket, Consumer<byte[]> send) {
+        if (gateway.agents().fourth() == null) return;
+        var _ = cancel(ticket, Obstacle.PAID_UNDER_ANOTHER_ID).thenAccept(answer -> {
+            if (answer.status().isCertified()) show(ticket.ref(), answer, send);
+        });
+    }
+
     /// A conflict does not say where the id was used, and a bare cancel does.
-    private CompletableFuture<Answer> cancel(Ticket ticket) {
-        var cancel = new Operation.Cancel(ticket.id(), ticket.unsalted().rejecting(Obstacle.NOT_PAID_IN_TIME));
+    private CompletableFuture<Answer> cancel(Ticket ticket, Obstacle why) {
+        var cancel = new Operation.Cancel(ticket.id(), ticket.unsalted().rejecting(why));
         return gateway.submit(cancel, PATIENCE)
                 .thenCompose(answer -> answer.status() == Status.CONFLICT
                         ? gateway.cancel(ticket.id(), PATIENCE)

@@ -7,6 +7,12 @@ import meridian.protocol.crypto.Sha256;
 public final class BookkeepingIds {
     private BookkeepingIds() {}
 
+    /// One of the row of ids by which a payee reserves a payment for one payer, from 1.
+    public static UUID ofReservation(UUID payment, int place) {
+        return Ids.derived(
+                Sha256.of("reservation/1", out -> out.text(payment.toString()).u32(place)));
+    }
+
     /// Is used once the message of this transfer is safe.
     public static UUID ofKeptMessage(UUID transfer) {
         return Ids.derived(Sha256.of("kept-message/1", out -> out.text(transfer.toString())));

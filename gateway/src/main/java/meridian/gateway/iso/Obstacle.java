@@ -61,6 +61,8 @@ public enum Obstacle {
     NOT_THE_PAYING_ACCOUNT(24, "AC03", false),
     /// It has no `RtrId`, and another with none has returned as much of its payment on its date.
     SAME_AS_EARLIER_RETURN(25, "AM05", false),
+    /// While it was on offer, a copy of it was paid under another id.
+    PAID_UNDER_ANOTHER_ID(30, "AM05", false),
     /// The other bank has left too many messages of transfers untaken.
     TOO_MANY_MESSAGES(0, "", false),
     /// Several banks have paid under the id that a return quotes, and it names none of them.

@@ -32,8 +32,14 @@ public record StatusRequest(
     /// @param mayBeOwn whether the bank that asks may be the payer
     /// @param mayBeOthers whether the other may
     /// @param hasStranger whether it is addressed to an agent of no known bank, such as a clearing system
-    public record Sides(int other, boolean mayBeOwn, boolean mayBeOthers, boolean hasStranger) {
+    /// @param meansOwn which way it means where both may be: from its `InstgAgt`, or with none from its `InstdAgt`
+    public record Sides(int other, boolean mayBeOwn, boolean mayBeOthers, boolean hasStranger, boolean meansOwn) {
         public static final int ANY = -1;
+
+        /// Whether a leg goes against the request. It still makes another leg ambiguous.
+        public boolean isAgainst(boolean isOwn) {
+            return mayBeOwn && mayBeOthers && isOwn != meansOwn;
+        }
     }
 
     /// One for each `TxInf`.
@@ -97,12 +103,13 @@ public record StatusRequest(
     public @Nullable Sides sidesAt(int bank, Translator translator) {
         int from = asking == null ? bank : translator.bankOf(asking);
         int to = asked == null ? bank : translator.bankOf(asked);
-        if (from != bank) return from >= 0 && to == bank ? new Sides(from, false, true, false) : null;
-        if (to < 0) return asking == null ? null : new Sides(Sides.ANY, true, true, true);
+        if (from != bank) return from >= 0 && to == bank ? new Sides(from, false, true, false, false) : null;
+        if (to < 0) return asking == null ? null : new Sides(Sides.ANY, true, true, true, true);
         int debtors = bankOf(original.particulars().debtor(), translator);
         int creditors = bankOf(original.particulars().creditor(), translator);
-        if (to == bank) return new Sides(creditors == bank ? bank : Sides.ANY, true, false, false);
-        return new Sides(to, debtors != to && creditors != bank, debtors != bank && creditors != to, false);
+        if (to == bank) return new Sides(creditors == bank ? bank : Sides.ANY, true, false, false, true);
+        return new Sides(
+                to, debtors != to && creditors != bank, debtors != bank && creditors != to, false, asking != null);
     }
 
     /// Of a return, they may be its own parties or its payment's.

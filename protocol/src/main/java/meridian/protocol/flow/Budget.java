@@ -60,6 +60,10 @@ public final class Budget {
             return new Claim(this);
         }
 
+        public long totalBytes() {
+            return room.total();
+        }
+
         /// What no holder has. It may be negative.
         public long freeBytes() {
             return totalBytes() - heldBytes();

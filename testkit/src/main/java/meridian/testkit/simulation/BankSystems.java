@@ -148,6 +148,7 @@ public final class BankSystems {
                 if (!agreement.wasMade(used)
                         && !returned.contains(used)
                         && !marks.contains(used)
+                        && !reservesAnOffer(operation)
                         && !pointsToAPayment(bank, operation)
                         && !claimsAReturn(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
@@ -163,6 +164,11 @@ public final class BankSystems {
         if (!hex.matches("0b.{32}")) return false;
         var target = new Offer(bank, Pacs002.idIn(hex.substring(2)));
         return agreement.wasMade(target) || returned.contains(target);
+    }
+
+    private static boolean reservesAnOffer(Operation operation) {
+        return operation instanceof Operation.Cancel cancel
+                && cancel.reference().hex().matches("1a.{36}");
     }
 
     private boolean claimsAReturn(int bank, Operation operation) {

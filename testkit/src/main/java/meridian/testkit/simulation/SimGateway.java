@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Feed;
@@ -59,6 +60,7 @@ public final class SimGateway extends Host {
     private @Nullable SimIndex index;
     private @Nullable Gateway core;
     private Network connections = (_, _) -> {};
+    private Supplier<Heap.Budgets> budgets = () -> Heap.Budgets.of(Long.MAX_VALUE);
     private SimSpool spool = new SimSpool();
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
@@ -103,6 +105,10 @@ public final class SimGateway extends Host {
         note("loses its index");
         index = null;
         spool = new SimSpool();
+    }
+
+    public void shareHeap(Heap.Budgets ofProcess) {
+        budgets = () -> ofProcess;
     }
 
     public SimSpool spool() {
@@ -293,7 +299,7 @@ public final class SimGateway extends Host {
                 life.loop("signer")::post,
                 new CurrentConnections(),
                 index,
-                new Heap(Heap.Budgets.of(Long.MAX_VALUE)),
+                new Heap(budgets.get()),
                 new WitnessPool(life.loop("evidence"), scheme),
                 machine.dice().fork());
         world.checker().banks().forgot(bank, name());

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -63,9 +64,10 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
                 send(
                         "B02",
                         pacs028(
-                                quote(declined) + agent("InstdAgt", "B01"), quote(declined) + agent("InstdAgt", "B03"),
+                                quote(declined) + agent("InstdAgt", "B01"),
+                                        quote(declined) + agent("InstgAgt", "B02") + agent("InstdAgt", "B03"),
                                 quote(rejected) + agent("InstdAgt", "B01"),
-                                        quote(rejected) + agent("InstdAgt", "B03"))));
+                                        quote(rejected) + agent("InstgAgt", "B02") + agent("InstdAgt", "B03"))));
     }
 
     @Test
@@ -179,7 +181,7 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
                 .replace('\'', '"');
         if (isSealed) assertEquals(id, pay(id, "B02-22", "B01-22", "0.01"));
         else assertEquals("applied", post("B02", "/v1/transfers", cent).field("status"));
-        String own = quote(id) + agent("InstdAgt", "B02");
+        String own = quote(id) + agent("InstgAgt", "B01") + agent("InstdAgt", "B02");
 
         assertEquals(isSealed ? "PDNG ambiguous_original" : "PDNG not_settled", send("B01", pacs028(own)));
 
@@ -193,6 +195,64 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
                                 id,
                                 own + tag("OrgnlTxRef", tag("IntrBkSttlmAmt", 900)),
                                 own + tag("OrgnlTxRef", agent("DbtrAgt", "B01")))));
+    }
+
+    @Test
+    void aRequestNeverGetsTheLegThatWentTheOtherWay() throws Exception {
+        String id = quote(pay(randomUUID(), "B02-27", "B01-27", "5"));
+        String toB02 = id + agent("InstgAgt", "B01") + agent("InstdAgt", "B02");
+        assertEquals(
+                "PDNG other_direction, ACSC, ACSC",
+                send(
+                        "B01",
+                        pacs028(
+                                toB02,
+                                id + agent("InstdAgt", "B02"),
+                                toB02 + tag("OrgnlTxRef", agent("DbtrAgt", "B02")))));
+        String fromB01 = id + agent("InstdAgt", "B01");
+        assertEquals("PDNG other_direction, ACSC", send("B02", pacs028(fromB01, fromB01 + agent("InstgAgt", "B02"))));
+    }
+
+    @Test
+    void anOfferWhoseCopyWasPaidUnaskedEndsAsADuplicate() throws Exception {
+        UUID id = randomUUID();
+        String original = withBothNames(id, "T28", 28, "8").replace(">M<", ">M28<");
+        ledger.awaitServing(GATEWAY);
+        var _ = ledger.asBank("B03", "/v1/messages?timeout_ms=1", original);
+        String ticket = fields(next("B02", "pacs.008", id), "ticket").getFirst();
+        assertEquals("ACSC", sendUnasked("B03", withoutUetr(original)));
+        var _ = send("B02", verdict(id, "ACCP", ""));
+
+        assertEquals(List.of("RJCT", "AM05", "paid_under_another_id"), outcomeOf(ticket));
+        assertEquals("1008.00", balance("B02-28"));
+    }
+
+    @Test
+    void eachOfTwoOffersUnderOneIdKeepsItsOutcomeWhicheverIsAskedFirst() throws Exception {
+        UUID id = randomUUID();
+        var offers = new ArrayList<List<String>>();
+        for (String amount : List.of("2001.00", "7002.00")) {
+            var _ = openOffer(id, "B01-29", "B02-29", amount);
+            offers.add(fields(next("B02", "pacs.008", amount), "ticket", "ref"));
+        }
+        var _ = send(
+                "B02", verdict(id, "ACCP", tag("AcctSvcrRef", offers.getLast().getLast())));
+        for (int life = 0; life < 2; life++) {
+            assertEquals(
+                    List.of("RJCT", "AM05", "id_reused"),
+                    outcomeOf(offers.getFirst().getFirst()));
+            assertEquals(
+                    List.of("RJCT", "AM04", "insufficient_funds"),
+                    outcomeOf(offers.getLast().getFirst()));
+            if (life == 0) wipeTheGateway();
+        }
+    }
+
+    private List<String> outcomeOf(String ticket) throws Exception {
+        SmallLedger.await(
+                "its outcome",
+                () -> ledger.asBank("B02", "/v1/inbox/" + ticket, null).status() == 200);
+        return fields(ledger.asBank("B02", "/v1/inbox/" + ticket, null).json(), "status", "code", "reason");
     }
 
     @Test

@@ -63,6 +63,8 @@ class FinalStatusesTest {
         assertEquals("AG11", next().code());
 
         Plots.enact(consortium, consortium.node("standby-1"), new Change.SuspendBank(name, false), others);
+        long enacted = consortium.chain().height();
+        consortium.await("its certificate", () -> consortium.checker().certifiedHeight() >= enacted);
         assertTrue(payer.core().roster().bank(PAYEE).suspended(), "the payer has yet to learn of it");
         var _ = send(1);
 

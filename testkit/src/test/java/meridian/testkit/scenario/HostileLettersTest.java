@@ -5,10 +5,12 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import meridian.client.core.port.Heap;
 import meridian.client.post.Post;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Ticket;
@@ -34,6 +36,8 @@ class HostileLettersTest {
         final int bank;
         final Loop loop;
         final Post post;
+        int payee = PAYEE;
+        Duration life = Duration.ofMinutes(50);
         long salts;
         int replies;
 
@@ -45,7 +49,7 @@ class HostileLettersTest {
             post.start();
         }
 
-        /// With a new salt, and open for 50 minutes.
+        /// With a new salt.
         void offer(UUID id, String xml) {
             byte[] letter = new Writer()
                     .u8(1)
@@ -54,19 +58,19 @@ class HostileLettersTest {
                     .u32(0)
                     .i64(salts++)
                     .raw(new byte[Seal.SALT_BYTES - Long.BYTES])
-                    .u64(loop.wallMillis() + Duration.ofMinutes(50).toMillis())
+                    .u64(loop.wallMillis() + life.toMillis())
                     .raw(new byte[16])
                     .bytes(xml.getBytes(UTF_8))
                     .toBytes();
             loop.post(() -> {
-                var standing = post.send(PAYEE, letter);
-                if (standing != null) loop.after(ofSeconds(1), () -> post.withdraw(PAYEE, standing));
+                var standing = post.send(payee, letter);
+                if (standing != null) loop.after(ofSeconds(1), () -> post.withdraw(payee, standing));
             });
         }
 
         void offer(long number, String padding) {
             var offer = new Offer(bank, new UUID(0x4000L + bank, Long.MIN_VALUE + number));
-            offer(offer.id(), banks.systems.pacs008(offer, PAYEE, 1) + padding);
+            offer(offer.id(), banks.systems.pacs008(offer, payee, 1) + padding);
         }
     }
 
@@ -138,6 +142,47 @@ class HostileLettersTest {
                 .filter(ticket -> ticket.payer() == 0)
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("the honest offer is not on the first page")));
+    }
+
+    @Test
+    void lettersLeftWithIdleNeighboursKeepNoOfferFromABankThatPolls() {
+        var process = Heap.Budgets.of(16 << 20);
+        var pen = new Pen(2);
+        for (int bank : List.of(PAYEE, 3, 4, 5, 6)) moveInto(process, bank);
+        for (int idle = 3; idle < 7; idle++) {
+            pen.payee = idle;
+            for (int i = 0; i < 150; i++) pen.offer(i, "");
+            consortium.runFor(ofSeconds(3));
+        }
+        for (int amount = 1; amount <= 50; amount++) {
+            Offer honest = Correspondents.offerOf(amount);
+            if (amount == 1) {
+                var _ = banks.peek(banks.payee);
+            }
+            banks.systems.send(banks.payer, honest, banks.systems.pacs008(honest, PAYEE, amount), ofMillis(1), _ -> {});
+        }
+        consortium.runFor(ofSeconds(2));
+        assertEquals(50, banks.peek(banks.payee).messages().size());
+    }
+
+    @Test
+    void offersThatHaveLapsedStillCountAgainstTheHeap() {
+        var process = Heap.Budgets.of(16 << 20);
+        moveInto(process, PAYEE);
+        var pen = new Pen(2);
+        pen.life = ofSeconds(2);
+        for (int i = 0; i < 1000; i++) {
+            pen.offer(i, "");
+            consortium.runFor(ofMillis(20));
+        }
+        consortium.runFor(ofSeconds(4));
+        long held = process.letters().heldBytes();
+        assertTrue(held > 0 && held < process.letters().totalBytes() / 4, held + " bytes are counted");
+    }
+
+    private void moveInto(Heap.Budgets process, int bank) {
+        consortium.bank(bank).gateway().shareHeap(process);
+        banks.restart(consortium.bank(bank).gateway());
     }
 
     @Test

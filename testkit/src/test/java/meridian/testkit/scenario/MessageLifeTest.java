@@ -21,6 +21,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.testkit.invariant.Agreement.Offer;
@@ -278,6 +279,18 @@ class MessageLifeTest {
         for (int i = 0; i < restarts; i++) banks.restart(payee);
 
         assertEquals(List.of("ACSC 20", "pacs.009 20"), banks.take(payee));
+    }
+
+    @Test
+    void aThirdBanksCentUnderItsIdHidesNoCredit() {
+        var cent =
+                new Operation.Transfer(Correspondents.offerOf(5).id(), new AccountId(2, 0), new AccountId(PAYEE, 0), 1);
+        var _ = consortium.bank(2).submit(cent);
+        consortium.runFor(ofSeconds(1));
+        banks.systems.judge(payee, banks.offered(5), "");
+        consortium.await("the payment", () -> banks.systems.agreement().isPaid(Correspondents.offerOf(5)));
+        banks.restart(payee);
+        assertEquals(List.of("ACSC 5"), banks.take(payee));
     }
 
     @Test

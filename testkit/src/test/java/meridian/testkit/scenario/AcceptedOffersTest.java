@@ -12,15 +12,13 @@ import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
 
-/// Accepted offers that still wait, or are rejected, with no need.
-class KnownOffersTest {
+/// An offer that is accepted in time is paid, at once if the ledger serves.
+class AcceptedOffersTest {
     private final Correspondents banks = new Correspondents();
     private final Consortium consortium = banks.consortium;
 
@@ -30,7 +28,6 @@ class KnownOffersTest {
     }
 
     @Test
-    @KnownBug("deadline_passed")
     void andAnyOtherThatEndsBeforeItsDeadline() {
         assertPaidAfterAnOutageOf(ofMillis(3500));
     }
@@ -41,7 +38,6 @@ class KnownOffersTest {
     }
 
     @Test
-    @KnownBug("the acceptance is held back")
     void alsoAtANewWriter() {
         var _ = warmPayee();
         SimGateway spare = consortium.bank(PAYEE).addSpare();
@@ -64,7 +60,7 @@ class KnownOffersTest {
         consortium.await("the payment", () -> banks.systems.agreement().isPaid(Correspondents.offerOf(5)));
 
         long millis = consortium.now().minus(judged).toMillis();
-        ExpectedFailure.promise(() -> assertTrue(millis < 1000, "the acceptance is held back for " + millis + " ms"));
+        assertTrue(millis < 1000, "the acceptance is held back for " + millis + " ms");
     }
 
     private void assertPaidAfterAnOutageOf(Duration outage) {
@@ -84,6 +80,6 @@ class KnownOffersTest {
 
         var offer = Correspondents.offerOf(5);
         Verdict status = banks.send(banks.payer, offer, banks.systems.pacs008(offer, PAYEE, 5));
-        ExpectedFailure.promise(() -> assertEquals(Verdict.PAID, status));
+        assertEquals(Verdict.PAID, status);
     }
 }

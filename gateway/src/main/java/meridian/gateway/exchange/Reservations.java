@@ -1,0 +1,121 @@
+package meridian.gateway.exchange;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import meridian.client.Answer;
+import meridian.client.Status;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.BookkeepingIds;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.port.Loop;
+import org.jspecify.annotations.Nullable;
+
+/// Lets one bank at a time pay a payment, with no state but the ledger's. Each payment has a row of the payee's ids,
+/// and
+/// an offer *reserves* the payment until its deadline by a cancel under one of them. It passes an earlier reservation
+/// only once that cannot lead to a second credit. `model/messages.py` checks this. It belongs to the exchange's loop.
+record Reservations(Gateway gateway, Loop loop, Credits credits) {
+    private static final byte TAG = 0x1A;
+    private static final int BYTES = 1 + Short.BYTES + 2 * Long.BYTES;
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /// How far one offer has come.
+    static final class Progress {
+        private int place = 1;
+        private boolean isUnderWay;
+        private boolean isReserved;
+
+        /// Who has that place, if that is known to be another offer.
+        private @Nullable Holder holder;
+
+        boolean isReserved() {
+            return isReserved;
+        }
+
+        boolean isUnderWay() {
+            return isUnderWay;
+        }
+    }
+
+    private record Holder(int payer, long deadlineMs, long amount) {
+        /// An id that the bank has used for anything else reserves nothing.
+        static final Holder NOBODY = new Holder(-1, 0, 0);
+
+        static Holder in(Operation operation) {
+            if (!(operation instanceof Operation.Cancel cancel)) return NOBODY;
+            var bytes = ByteBuffer.wrap(cancel.reference().bytes());
+            if (bytes.remaining() != BYTES || bytes.get() != TAG) return NOBODY;
+            return new Holder(Short.toUnsignedInt(bytes.getShort()), bytes.getLong(), bytes.getLong());
+        }
+
+        Reference reference() {
+            var bytes = ByteBuffer.allocate(BYTES).put(TAG).putShort((short) payer);
+            return Reference.of(bytes.putLong(deadlineMs).putLong(amount).array());
+        }
+    }
+
+    /// False while another bank may still pay it. If that one has paid, the desk has refused this offer.
+    boolean mayTry(Case offer) {
+        Progress progress = offer.reservation;
+        Holder holder = progress.holder;
+        if (holder == null) return true;
+        boolean isHarmless = holder.payer == offer.ticket.payer()
+                || !offer.isCoveredBy(holder.amount)
+                || credits.readMs() > holder.deadlineMs
+                || credits.fatesOf(offer.ticket.id()).stream().anyMatch(fate -> fate.payer() == holder.payer);
+        if (!isHarmless) return false;
+        progress.holder = null;
+        progress.place++;
+        return true;
+    }
+
+    /// Takes the next step for each of these, and then gives it to `then`, whatever came of it.
+    void advance(List<Case> offers, Consumer<Case> then) {
+        if (offers.isEmpty()) return;
+        offers.forEach(offer -> offer.reservation.isUnderWay = true);
+        Consumer<Case> done = offer -> {
+            offer.reservation.isUnderWay = false;
+            then.accept(offer);
+        };
+        var _ = gateway.submit(offers.stream().map(Reservations::cancelFor).toList(), PATIENCE)
+                .whenComplete((answers, _) -> loop.post(() -> {
+                    for (int i = 0; i < offers.size(); i++) {
+                        Status status = answers == null
+                                ? Status.PENDING
+                                : answers.get(i).status();
+                        offers.get(i).reservation.isReserved = status == Status.CANCELLED;
+                        if (status == Status.CONFLICT) readHolder(offers.get(i), done);
+                        else done.accept(offers.get(i));
+                    }
+                }));
+    }
+
+    private void readHolder(Case offer, Consumer<Case> then) {
+        var _ = gateway.cancel(idOf(offer), PATIENCE)
+                .thenCompose(this::operationOf)
+                .whenComplete((operation, _) -> loop.post(() -> {
+                    if (operation != null) offer.reservation.holder = Holder.in(operation);
+                    then.accept(offer);
+                }));
+    }
+
+    private CompletableFuture<Operation> operationOf(Answer used) {
+        if (!used.status().isCertified()) throw new UnavailableException("a reservation cannot be read");
+        return gateway.receiptAt(used.height(), used.index(), PATIENCE).thenApply(receipt -> receipt.operation());
+    }
+
+    private static Operation cancelFor(Case offer) {
+        var holder = new Holder(offer.ticket.payer(), offer.ticket.deadlineMs(), offer.amount);
+        return new Operation.Cancel(idOf(offer), holder.reference());
+    }
+
+    private static UUID idOf(Case offer) {
+        return BookkeepingIds.ofReservation(offer.payment, offer.reservation.place);
+    }
+}
