@@ -43,4 +43,4 @@ The old test of the first passed only because both of its victims were in the da
 ## What remains
 
 By arithmetic, a liar that opens the view after the dark leader's, congests it, and uses each deadline to its end holds a transfer for about 1 s, before any
-member's lag. No test plays that exactly. Under lasting overload a liar still gets 2 s. The first turns of a real overload have less time than before.
+member's lag. [A later test](bugs/liar-leads-twice.md) plays that, and found a worse liar. Under lasting overload a liar still gets 2 s. The first turns of a real overload have less time than before.

@@ -2,9 +2,11 @@ package meridian.replica.seat;
 
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Descent;
@@ -64,6 +66,10 @@ final class LeaderWatch {
     private final Heartbeats heartbeats;
     private final boolean mayUrge;
     private final Map<Integer, Long> votedHeights = new HashMap<>();
+
+    /// Those in whose turns views have ended since one last had a block executed.
+    private final Set<Integer> deposed = new HashSet<>();
+
     private Turn turn;
     private Obligations obligations;
     private Doubts doubts;
@@ -120,8 +126,12 @@ final class LeaderWatch {
         // Members enter an epoch at different times, so its first leader gets as long as an idle one.
         obligations = newObligations(view == 1 ? node.timing().nanos(Span.IDLE_INTERVAL) : 0);
         turn = newTurn();
-        if (node.timeouts().failedViews() > seat.committee().faults())
+        if (node.timeouts().failedViews() > seat.committee().faults()) {
             node.turns().forgive();
+            deposed.clear();
+        }
+        // With a failed view between, a liar could otherwise hold up the same transfers twice.
+        if (deposed.contains(turn.leader())) fault = new Fault(Doubt.OUT_OF_TURN, Committee.NO_SEAT, nowNanos);
         startClock();
         LOG.log(
                 Level.INFO,
@@ -134,6 +144,7 @@ final class LeaderWatch {
     private void ended(Doubt why, long nowNanos) {
         node.timeouts().viewChanged(nowNanos);
         node.leaving().viewEnded();
+        if (why != Doubt.EXPIRED && timed != consensus.leader()) deposed.add(timed);
         node.viewChanges().merge(why, 1L, Long::sum);
         if (blamed != Committee.NO_SEAT && doubts.of(seat.index(), nowNanos) != Doubt.NONE)
             node.health().demote(seat.peer(blamed), nowNanos);
@@ -254,6 +265,7 @@ final class LeaderWatch {
         // A liar can end the view before its padding is final, and no doubt is then raised against it.
         if (pads) node.health().demote(seat.peer(proposer), seat.now());
         if (block.view() != view) return;
+        deposed.clear();
         wasReady |= proposer == timed;
         if (!pads) return;
         fault = new Fault(Doubt.PADDING, proposer, seat.now());

@@ -12,7 +12,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.message.ClientMessage.Submit;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
+import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.Urge;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.Message;
@@ -135,6 +137,51 @@ class DarkSiteTest {
 
         assertNoWaitPassesASecond(national, traffic);
         assertEquals(4, consortium.view());
+    }
+
+    /// Its blocks come as late as they may: at 225 ms its view ends before the first. The next falls to the dark site.
+    @Test
+    void norIfItAlsoUsesEachDeadlineToItsEnd() {
+        var national = new NationalLoad("abacabcbcdede");
+        Consortium consortium = national.consortium;
+        Traffic traffic = load(national, 20);
+        SimNode liar = consortium.voters().getFirst();
+        rationLate(liar, national, ofMillis(200));
+
+        national.darken(0);
+        consortium.await("the liar's view", () -> liar.equals(consortium.leader()));
+        congestDuringTheTurnOf(liar, national);
+
+        assertNoWaitPassesASecond(national, traffic);
+        assertEquals(4, consortium.view());
+    }
+
+    /// The site goes dark just as its member should replace the liar, who would open the view after that.
+    @Test
+    void norIfTheLiarWouldLeadBothBeforeAndAfterTheDarkSite() {
+        var national = new NationalLoad("abcabcabcdede");
+        Consortium consortium = national.consortium;
+        SimNode liar = consortium.members().get(2);
+        consortium.await("the liar's turn", () -> liar.equals(consortium.leader()));
+        Traffic traffic = load(national, 20);
+        congestDuringTheTurnOf(liar, national);
+        consortium.runFor(ofMillis(100));
+
+        rationLate(liar, national, ofMillis(100));
+        consortium.await("the next view", () -> consortium.view() == 2);
+        national.darken(1);
+        consortium.await("the liar's view", () -> consortium.view() == 3);
+        congestDuringTheTurnOf(liar, national);
+
+        assertNoWaitPassesASecond(national, traffic);
+    }
+
+    private static void rationLate(SimNode liar, NationalLoad national, Duration delay) {
+        int bank = national.giant.bank();
+        liar.corrupt(new Rationer(bank));
+        var network = national.consortium.network();
+        network.drop(sent -> sent.isTo(liar) && sent.message() instanceof Submit(var batch) && batch.bank() == bank);
+        network.delay(sent -> sent.isFrom(liar) && sent.carries(Proposal.class), delay);
     }
 
     /// Otherwise a liar could hold up its own turn, and then the view that replaces it.
