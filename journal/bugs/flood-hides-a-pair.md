@@ -36,4 +36,17 @@ Two limits are choices and not necessities. A gateway could keep each member's l
 a restart could keep a FINALIZE whose block never became final. Either pair goes unproved only if its second half comes after the first is
 forgotten.
 
-`KnownUnprovedCheatsTest` shows the first and the last row, and is expected to fail.
+`LimitsOfProofsTest` shows the first and the third row, in two cases that are expected to fail.
+
+## The arguments, checked anew
+
+A statement that a witness drops, or loses in a crash, is as if it had never been sent, and its signer could always have kept it. So those
+two rows give a cheat nothing, **provided that nobody acted on the statement.** That proviso did not hold. A vote counts only beside others, but a
+proposal counts by itself. A leader could show two members two blocks of a view that then failed, both could vote, and its flood hid both proposals.
+It took an accomplice, whose disputes used up the five proposals a second that are passed on at once.
+
+A proposal is now exempt from the allowance once any member's vote for it has got in. Neither exemption asks any longer for a view near the last
+final one, since real views can fail for longer than that. `aFloodHidesNoProposalThatAnotherMemberVotedFor` failed before.
+
+Taking a flood's statements in another order, or passing on invented views at once, would make the two expected failures pass. Neither was built,
+since the cheat would only choose other views.

@@ -185,7 +185,7 @@ final class Examiner {
         boolean near = decisive || frontier.isNear(stray.statement(), committee);
         boolean deniesMore = near && stray.statement() instanceof Nullify nullify && dossier.deniesMore(nullify);
         TokenBucket allowance = near ? dossier.near : dossier.far;
-        if (!decisive && !deniesMore && !allowance.hasTokens(nowNanos) && !(near && isShared(stray, seats, committee)))
+        if (!decisive && !deniesMore && !allowance.hasTokens(nowNanos) && !isShared(stray, seats, committee))
             return false;
         if (!charges.isGenuine(stray)) return true;
         boolean allowed = allowance.tryTake(1, nowNanos);
@@ -196,8 +196,11 @@ final class Examiner {
         return true;
     }
 
-    /// With f other signers it has an honest one, so no liar can invent it.
+    /// With f other signers it has an honest one, so no liar can invent it. A proposal counts without any, so one
+    /// vote for it will do, which has had to get in by itself.
     private static boolean isShared(Signed<?> stray, List<Dossier> seats, Committee committee) {
+        if (stray.statement() instanceof Vote vote && vote.kind() == Vote.Kind.PROPOSE)
+            return seats.stream().anyMatch(seat -> seat.find(vote.as(Vote.Kind.NOTARIZE)) != null);
         long others = seats.stream()
                 .filter(seat -> seat.find(stray.statement()) != null)
                 .count();

@@ -2,6 +2,7 @@ package meridian.testkit.evidence;
 
 import static java.time.Duration.ofSeconds;
 import static meridian.protocol.vote.Vote.Kind.NOTARIZE;
+import static meridian.protocol.vote.Vote.Kind.PROPOSE;
 import static meridian.testkit.evidence.Members.result;
 import static meridian.testkit.evidence.Members.signed;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -37,6 +38,35 @@ class LimitsOfProofsTest {
 
         ExpectedFailure.promise(
                 () -> assertTrue(one.findings().contains("core-3 two_blocks"), "only " + one.findings()));
+    }
+
+    /// Neither block becomes final. An accomplice's disputes use up what is passed on at once.
+    @Test
+    void aFloodHidesNoProposalThatAnotherMemberVotedFor() {
+        decideUpTo(5);
+        for (int height = 7; height < 500; height++) bothSee(new Vote(PROPOSE, 1, 2, height, Hash.ZERO), 2);
+
+        for (int dispute = 0; dispute < 120; dispute++) {
+            bothSee(new Vote(NOTARIZE, 1, 2, 499 - dispute, new Hash(9, 9, 9, 9)), 1);
+            if (dispute == 20) {
+                isProposedTo(one, 3, new Hash(1, 1, 1, 1));
+                isProposedTo(two, 5, new Hash(2, 2, 2, 2));
+            }
+            if (dispute >= 20) world.pass(Duration.ofMillis(100));
+        }
+        world.pass(ofSeconds(20));
+
+        assertEquals(List.of("core-3 two_blocks"), one.findings());
+    }
+
+    private void bothSee(Vote vote, int seat) {
+        one.sees(signed(vote, seat));
+        two.sees(signed(vote, seat));
+    }
+
+    private static void isProposedTo(Party voter, int seat, Hash block) {
+        voter.sees(signed(new Vote(PROPOSE, 1, 3, 6, block), 2));
+        voter.sees(signed(new Vote(NOTARIZE, 1, 3, 6, block), seat));
     }
 
     /// No other member signs either vote, and the signer sends more than it is allowed.
