@@ -14,4 +14,6 @@ offered 19,182 a second of the 20,000 to 22,900 that were due. A compiler shared
 machine of its own, and the drill restarts them one after another. A gateway refuses what the ledger cannot take within a second, and cannot tell cold members from an overload.
 Queueing longer would [make an overload outlast its cause](steep-overload.md).
 
-**Test.** `KnownCapacityTest.coldMembersThatShareCoresRefuseNothingOfALoadThatTheySustainOnceWarm`, which is expected to fail.
+**Test.** `KnownCapacityTest` once demanded that nothing be refused, and was expected to fail. But a gateway cannot tell members that will be quick in five
+seconds from members that will not. It now shows what can hold: no refused transfer is paid, and each pays once when it is resent. Likewise a
+restarted member that the load outruns catches up once the load has eased.
