@@ -19,13 +19,27 @@ It is no smaller because a bank is protected from a censor only while it has 8.6
 | Nodes drop old blocks | Receipts, feeds and a gateway's rebuild need them. They may go only once others have promised to keep them, which is `prune`, and the archives' disks or stores then grow in the same way |
 | An object store | It is outside the node, and no default can name one |
 
-A node stops before its disk is full, loses nothing, and goes on when it has room. The consortium can lower the bound or suspend the bank.
+## The second fix: a share of what is left
 
-`LogShareTest.aBankWithinItsShareCannotFillTheMembersDisks` shows it on small disks, and is expected to fail. Nor can a smaller burst cure it: the end-of-day
-peak of 60,000 transfers a second may all be one bank's, and for any burst above nothing there is a disk with less room.
+So a bank within its share could still fill small disks, and stop the ledger.
 
-**Not tried.** The argument holds for one bank, and not for all at once: thirty may add 6 TB a day, where the ledger needs 90 GB. An independent check proposed one bucket for all,
-in which a bank below an even share never waits. That was not built, and nor was throttling when a quorum's disks run low.
+**Fix.** Under version 4 of the rules, a member whose disk runs short says how much is left (`Rooms`). Each goes by the room that a quorum of those it hears
+still has, so f liars hold nobody. It lets in a bank's batches only while that bank has added less in about the last day than this (`LogRoom`). One bank thus gets half
+of the room, and afterwards about what is left in each day.
 
-Such throttling cannot go by the leader's own disk. The others would take it for censorship and end each of that leader's turns, and the next leader would fill its disk all the same.
-Members would have to tell each other their free room, and all go by that of a quorum. A bank could then be held to half of what is left, which stops it sooner and the others later.
+| Not chosen | Why |
+|---|---|
+| The leader holds the bank back | Voters would have to excuse exactly what it holds, or take it for a censor. A voter claims only what is in its own pool, so closing the pool's door needs no agreement |
+| Each member goes by its own disk | One member with a large disk would relay everything |
+| The ledger's own count of a bank's bytes | It drains at 2.3 MB a second, so a bank at that pace has none. It only starts the count after a restart |
+| One bucket for all banks | It knows nothing of the disks |
+
+Counts differ a little among members, so a relayed batch has twice the bound, and a block is padding only at four times. A member says nothing while more is
+free than its blocks take, or a large bank would be held for the small disks of nodes that prune.
+
+**Tests.** `LogShareTest.aBankWithinItsShareCannotFillTheMembersDisks` and those after it, and `LogRoomTest`.
+
+**Cost.** An honest bank is held too, once less is free than it adds in a day. Its gateway says `chain_stuck`, and the members' logs give the cause.
+
+**What no design removes.** History grows, and even empty blocks take room. A node whose disk is smaller than a quorum's still stops when that is
+full: holding banks for one member's disk would let one liar hold them all.

@@ -32,6 +32,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.audit.Accountability;
 import meridian.replica.catchup.Catchup;
+import meridian.replica.flow.LogRoom;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.Follower;
 import meridian.replica.follower.FollowerListener;
@@ -332,6 +333,12 @@ public final class Replica implements Part {
                             .takeWhile(Optional::isPresent)
                             .map(stored -> stored.orElseThrow().block().header())
                             .toList()));
+        }
+
+        @Override
+        public long roomBytes() {
+            long freeBytes = follower.blocks().roomBytes();
+            return LogRoom.isShort(freeBytes, catchup.status().storage().localBytes()) ? freeBytes : LogRoom.AMPLE;
         }
 
         @Override

@@ -59,7 +59,8 @@ public sealed interface ConsensusMessage extends Message {
             .with(17, Beat.class, _ -> new Beat())
             .with(18, EarlyCertified.class, in -> new EarlyCertified(Certificate.readOutcome(in)))
             .with(19, Urge.class, in -> new Urge(in.u64(), in.u64(), in.u8()))
-            .with(22, HoldingChanges.class, HoldingChanges::read);
+            .with(22, HoldingChanges.class, HoldingChanges::read)
+            .with(23, Room.class, in -> new Room(in.u64()));
 
     @Override
     default Lane lane() {
@@ -338,6 +339,14 @@ public sealed interface ConsensusMessage extends Message {
         @Override
         public void write(Writer out) {
             out.u64(epoch).u64(view).u8(leader);
+        }
+    }
+
+    /// What the sender's disk has left for blocks, repeated while that is short. Only under version 4 of the rules.
+    record Room(long bytes) implements ConsensusMessage {
+        @Override
+        public void write(Writer out) {
+            out.u64(bytes);
         }
     }
 

@@ -25,12 +25,15 @@ public final class LogShares {
     private record Known(List<BankState> banks, Roster roster, long timeMillis) {}
 
     private final BitSet reported = new BitSet();
+    private final LogRoom room = new LogRoom();
     private int reviewed;
     private volatile @Nullable Known latest;
 
     /// Takes the banks' states after each executed block, or from a snapshot.
     public void follow(List<BankState> banks, Roster roster, long timeMillis) {
-        latest = new Known(List.copyOf(banks), roster, timeMillis);
+        var known = new Known(List.copyOf(banks), roster, timeMillis);
+        latest = known;
+        room.follow(known.banks, roster, timeMillis);
         for (int left = Math.min(REVIEWED_PER_BLOCK, banks.size()); left > 0; left--) {
             int bank = reviewed % banks.size();
             reviewed = bank + 1;
@@ -41,6 +44,11 @@ public final class LogShares {
                     "{0} is held to bank_bytes_per_day",
                     roster.bank(bank).name());
         }
+    }
+
+    /// Only for the thread that feeds it.
+    public LogRoom room() {
+        return room;
     }
 
     public boolean isUsedUp(int bank) {

@@ -36,6 +36,12 @@ public final class BatchPool {
         AWAITED
     }
 
+    /// Says whether a bank may have so many bytes waiting.
+    public interface Door {
+        boolean lets(int bank, long waitingBytes, boolean isRelayed);
+    }
+
+    private final Door door;
     private final Map<Integer, BankQueue> queues = new ConcurrentHashMap<>();
     private final PoolIndex byHash = new PoolIndex();
 
@@ -48,6 +54,14 @@ public final class BatchPool {
     private final BitSet moved = new BitSet();
     private Heads ordered = new Heads(List.of());
 
+    public BatchPool() {
+        this((_, _, _) -> true);
+    }
+
+    public BatchPool(Door door) {
+        this.door = door;
+    }
+
     /// Whether checking another of this bank's batches would be wasted. Safe on any thread.
     public boolean isFull(int bank) {
         BankQueue queue = queues.get(bank);
@@ -56,9 +70,12 @@ public final class BatchPool {
 
     /// Admits a batch whose key is in force and whose signature is valid.
     public boolean add(Pooled pooled, Source source) {
-        waiting.set(pooled.batch().bank());
-        moved.set(pooled.batch().bank());
-        boolean added = queue(pooled.batch().bank()).add(pooled, source);
+        int bank = pooled.batch().bank();
+        BankQueue queue = queue(bank);
+        if (!door.lets(bank, queue.heapBytes() + pooled.heapBytes(), source != Source.BANK)) return false;
+        waiting.set(bank);
+        moved.set(bank);
+        boolean added = queue.add(pooled, source);
         if (heapBytes() <= MAX_HEAP_BYTES) return added;
         makeRoom(pooled.arrivedNanos());
         return get(pooled.batch().hash()) != null;

@@ -20,6 +20,7 @@ import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.ConsensusMessage.Holding;
 import meridian.protocol.message.ConsensusMessage.HoldingChanges;
 import meridian.protocol.message.ConsensusMessage.Proposal;
+import meridian.protocol.message.ConsensusMessage.Room;
 import meridian.protocol.message.ConsensusMessage.Voted;
 import meridian.protocol.message.ConsensusMessage.WantBatches;
 import meridian.protocol.message.ConsensusMessage.WantBlock;
@@ -68,6 +69,8 @@ final class EpochService {
     private final LockStride<Voted> stride;
     private final Rejoining rejoining;
     private final Heartbeats heartbeats;
+    private final Rooms rooms;
+    private final boolean sharesRoom;
     private final LeaderWatch watch;
     private final Proposer proposer;
     private final Fetcher fetcher;
@@ -113,6 +116,8 @@ final class EpochService {
         stride = new LockStride<>(node.timing(), seat.committee().size(), seat.now());
         rejoining = new Rejoining(seat, guard, tree, execution, node.timing().nanos(Span.HEARTBEAT_INTERVAL));
         heartbeats = new Heartbeats(seat, node, consensus, tree, guard, rejoining);
+        rooms = new Rooms(seat, node, heartbeats::isGone);
+        sharesRoom = standing.membership().hasFourthRules();
         watch = new LeaderWatch(
                 seat, node, consensus, tree, heartbeats, standing.membership().hasNewForms());
         proposer = new Proposer(seat, node, consensus, tree, pace, watch);
@@ -131,6 +136,8 @@ final class EpochService {
         heartbeats.resend();
         tickAfter(node.timing().nanos(Span.TICK));
         seat.every(node.timing().nanos(Span.HEARTBEAT_INTERVAL), heartbeats::resend);
+        if (sharesRoom)
+            seat.every(node.timing().nanos(Span.HEARTBEAT_INTERVAL), () -> rooms.say(execution.roomBytes()));
         seat.every(node.timing().nanos(Span.RESEND_INTERVAL), () -> {
             if (certifier.resendIfStalled()) consensus.shareFinalization();
         });
@@ -184,6 +191,7 @@ final class EpochService {
                 consensus.receive(member, heartbeat, arrivedNanos);
                 certifier.remind(member, heartbeat);
             }
+            case Room(long bytes) -> rooms.heard(member, bytes);
             case Holding holding -> proposer.holdings().heard(member, holding.sequences());
             case HoldingChanges changes -> proposer.holdings().heard(member, changes);
             case WantBlock(var block) -> fetcher.lendBlock(member, block);
@@ -311,10 +319,10 @@ final class EpochService {
         consensus.executed(standing.asRoot(), block);
         rejoining.executed(block);
         heartbeats.executed(block);
-        watch.executed(
-                block,
-                waste.bytes(termsChangedNanos != null
-                        && nowNanos - termsChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT)));
+        boolean termsJustChanged = termsChangedNanos != null
+                && nowNanos - termsChangedNanos < node.timing().nanos(Span.MAX_TIMEOUT);
+        long excessBytes = node.shares().room().excessBytes(standing.banks(), standing.roster(), commit.timeMillis());
+        watch.executed(block, waste.bytes(termsJustChanged) + excessBytes);
         tellReach(standing);
         if (hasDecided(commit)) {
             certifier.sign(commit, signed -> {

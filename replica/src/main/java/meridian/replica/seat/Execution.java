@@ -34,6 +34,9 @@ public interface Execution {
     /// Where the first restart ceremony that this node's disk did not show has ended an epoch.
     Optional<Commit> missedRestart();
 
+    /// What the disk has left for blocks, or [meridian.replica.flow.LogRoom#AMPLE].
+    long roomBytes();
+
     /// A proof whose signatures hold.
     void accuse(Misbehaviour proof);
 

@@ -46,8 +46,8 @@ record NodeState(
     static NodeState of(Timing timing, Arrivals arrivals) {
         var load = new Load(timing);
         var timeouts = new Timeouts(timing, load);
-        var batches = new BatchPool();
         var shares = new LogShares();
+        var batches = new BatchPool(shares.room()::lets);
         return new NodeState(
                 timing,
                 arrivals,

@@ -39,6 +39,7 @@ public final class BlockStore {
     private long durableHeight;
     private boolean syncScheduled;
     private volatile boolean isOpen;
+    private volatile long roomBytes = Long.MAX_VALUE;
     private volatile Holdings holdings = Holdings.NONE;
 
     /// Makes a store that is not open yet.
@@ -63,6 +64,11 @@ public final class BlockStore {
 
     public Holdings holdings() {
         return holdings;
+    }
+
+    /// What was free beyond the reserve after the last block. Any thread.
+    public long roomBytes() {
+        return roomBytes;
     }
 
     /// Whether [#holdings] says anything yet. Any thread.
@@ -135,6 +141,7 @@ public final class BlockStore {
         // A restart ceremony builds on a stored certificate, so the first does not wait.
         if (blocks.stream().anyMatch(block -> block.commit().endsEpoch() || block.height() == 1)) sync();
         else scheduleSync();
+        roomBytes = Math.max(0, platform.disk().freeBytes() - settings.reserveBytes());
         publish();
         appendListeners.forEach(Runnable::run);
     }

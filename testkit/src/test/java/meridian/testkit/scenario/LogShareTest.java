@@ -3,7 +3,6 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.ConsensusMessage.RelayedBatch;
+import meridian.protocol.message.ConsensusMessage.Room;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
 import meridian.protocol.operation.AccountId;
@@ -24,7 +25,6 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.vote.Vote;
-import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -52,19 +52,9 @@ class LogShareTest {
 
     @Test
     void aLeaderThatOrdersABanksBatchesBeyondItsShareIsLeft() {
-        SimNode liar = consortium.leader();
         SimNode honest = consortium.voters().getFirst();
-        liar.corrupt(new HandLeader(ofMillis(20)) {
-            @Override
-            Proposal step(Proposal last, Hands hands) {
-                if (!liar.equals(consortium.leader())) return last;
-                Batch batch = nextBatch();
-                Plots.tellMembers(new RelayedBatch(batch), hands);
-                return proposeAfter(last, List.of(batch.hash()), List.of(), hands);
-            }
-        });
 
-        consortium.runFor(ofSeconds(3));
+        orderItsBatchesByHand();
 
         assertEquals(Map.of(Doubt.PADDING, 1L), Plots.viewChanges(honest));
         assertStoredBelow(SHARE_BYTES + Batch.MAX_SIZE_BYTES + (512 << 10));
@@ -97,16 +87,76 @@ class LogShareTest {
         assertStoredBelow(SHARE_BYTES + batchBytes);
     }
 
-    /// The disks have room for half of what it may add at once. No rule tells its transfers from a busy bank's.
+    /// The disks have room for half of what it may add at once.
     @Test
-    @KnownBug("waited 10000 ms")
     void aBankWithinItsShareCannotFillTheMembersDisks() {
         consortium.members().forEach(member -> member.disk().fillLeaving(SHARE_BYTES / 2));
         Plots.assertServes(consortium);
 
         offer(batches(30));
 
-        promise(() -> Plots.assertServes(consortium));
+        Plots.assertServes(consortium);
+    }
+
+    @Test
+    void norThoseOfJustEnoughMembersToStopTheLedgerThoughALiarRelaysForIt() {
+        List<SimNode> members = consortium.members();
+        members.subList(0, 2).forEach(member -> member.disk().fillLeaving(SHARE_BYTES));
+        consortium.runFor(ofMillis(500));
+        List<Batch> batches = batches(30);
+        members.getLast().corrupt(new Relayer(batches));
+
+        offer(batches);
+
+        Plots.assertServes(consortium);
+        assertTrue(members.stream().allMatch(SimNode::isUp));
+        assertEquals(1, consortium.view());
+    }
+
+    /// Its bank has long been held, with over four times as much in the log as is left.
+    @Test
+    void aLeaderThatOrdersItsBatchesAllTheSameIsLeftBeforeTheDisksAreFull() {
+        var larger = new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, Parameter.BANK_BYTES_PER_DAY.byDefault());
+        Plots.enact(consortium, consortium.leader(), larger, consortium.roster().banks());
+        offer(batches(120));
+        consortium.members().forEach(member -> member.disk().fillLeaving(storedBytes() / 5));
+        // No pool takes them, so they must come after the block that names them.
+        consortium.network().delay(sent -> sent.carries(RelayedBatch.class), ofMillis(3));
+        consortium.runFor(ofMillis(500));
+        SimNode honest = consortium.voters().getFirst();
+
+        orderItsBatchesByHand();
+
+        assertEquals(Map.of(Doubt.PADDING, 1L), Plots.viewChanges(honest));
+        Plots.assertServes(consortium);
+    }
+
+    @Test
+    void aBankThatWasHeldForTheDisksGoesOnOnceTheyHaveRoom() {
+        consortium.members().forEach(member -> member.disk().fillLeaving(SHARE_BYTES));
+        consortium.runFor(ofMillis(500));
+        List<Batch> batches = batches(30);
+        offer(batches);
+        assertTrue(storedBytes() > 0 && storedBytes() <= SHARE_BYTES / 2, storedBytes() + " bytes");
+
+        consortium.members().forEach(member -> member.disk().fillLeaving(100 * SHARE_BYTES));
+        offer(batches);
+
+        assertStoredBelow(SHARE_BYTES + batchBytes);
+    }
+
+    @Test
+    void aLiarThatSaysItsDiskIsFullHoldsNoBank() {
+        consortium.members().getLast().corrupt(new Adversary() {
+            @Override
+            public void start(Hands hands) {
+                hands.every(ofMillis(50), () -> Plots.tellMembers(new Room(0), hands));
+            }
+        });
+
+        offer(batches(30));
+
+        assertStoredBelow(SHARE_BYTES + batchBytes);
     }
 
     @Test
@@ -122,6 +172,21 @@ class LogShareTest {
 
         assertEquals(stored, storedBytes());
         assertStoredBelow(SHARE_BYTES + batchBytes);
+    }
+
+    private void orderItsBatchesByHand() {
+        SimNode liar = consortium.leader();
+        liar.corrupt(new HandLeader(ofMillis(20)) {
+            @Override
+            Proposal step(Proposal last, Hands hands) {
+                if (!liar.equals(consortium.leader())) return last;
+                Batch batch = nextBatch();
+                Plots.tellMembers(new RelayedBatch(batch), hands);
+                return proposeAfter(last, List.of(batch.hash()), List.of(), hands);
+            }
+        });
+
+        consortium.runFor(ofSeconds(3));
     }
 
     private void offer(List<Batch> batches) {

@@ -219,6 +219,7 @@ final class UpgradeRun {
 
     private static boolean isOfFourthRules(Message message) {
         return switch (message) {
+            case ConsensusMessage.Room _ -> true;
             case ClientMessage.Query query ->
                 query.question() instanceof Question.OperationAt || query.question() instanceof Question.OpenHold;
             case ClientMessage.Reply reply ->
