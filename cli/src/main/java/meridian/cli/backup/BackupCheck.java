@@ -15,6 +15,7 @@ import meridian.node.NodeSettings;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.genesis.Genesis;
+import meridian.protocol.proof.Anchor;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
@@ -127,7 +128,7 @@ final class BackupCheck {
     private void prove(Follower follower, HeightRange range) {
         var progress = new Progress();
         var history = new OneHistory();
-        Certificate<Commit> newest = null;
+        Commit last = null;
         long height = range.first();
         try {
             for (; height <= range.last(); height++) {
@@ -137,16 +138,25 @@ final class BackupCheck {
                 } else {
                     progress.report(() -> "Proving block " + block.height());
                     history.add(block.withProvenResults());
-                    if (block.certificate() != null) newest = block.certificate();
+                    last = block.commit();
                 }
-                if (newest != null && (block == null || height == range.last())) {
-                    follower.epochs().verify(newest);
-                    newest = null;
+                if (last != null && (block == null || height == range.last())) {
+                    requireCertified(follower, last);
+                    last = null;
                 }
             }
         } catch (MalformedException e) {
             fail("at height " + height + ", " + e.getMessage());
         }
+    }
+
+    private static void requireCertified(Follower follower, Commit result) {
+        Anchor anchor = follower.archive()
+                .chain()
+                .anchor(result.height())
+                .filter(found -> found.isLinked() && found.commit().equals(result))
+                .orElseThrow(() -> new MalformedException("no certificate in it vouches for the blocks below a gap"));
+        follower.epochs().verify(anchor.certificate());
     }
 
     private static void readEveryBlock(BlockStore store, List<HeightRange> ranges) {

@@ -139,6 +139,7 @@ final class NodeChanges {
 
     void rotateIdentity(KeyPlace place) throws IOException, InterruptedException {
         ChangingKey key = identityKey();
+        new NodeRestart(cluster, node).finishAnyEarlier();
         // Before anything changes, since the key on trial may be the one in force.
         PublicKey listed =
                 OwnNodes.awaitStateOf(cluster).roster().requireNode(node.name()).identityKey();
@@ -163,6 +164,7 @@ final class NodeChanges {
 
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
     void move(Address to) throws IOException, InterruptedException {
+        new NodeRestart(cluster, node).finishAnyEarlier();
         var _ = OwnNodes.awaitStateOf(cluster);
         Path unfinished = new LastMove(cluster, node).unfinished();
         Before before = Files.exists(unfinished) ? Before.read(unfinished) : before();

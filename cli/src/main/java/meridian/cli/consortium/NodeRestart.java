@@ -47,6 +47,11 @@ record NodeRestart(Cluster cluster, Entry node) {
         return true;
     }
 
+    /// Starts the node if a command that was killed has left it down.
+    void finishAnyEarlier() throws IOException, InterruptedException {
+        if (isUnfinished() && new Processes(cluster).find(node).isEmpty()) run(false);
+    }
+
     private boolean answers() throws IOException {
         try (var nodes = new OwnNodes(cluster)) {
             return nodes.overviewOf(node).isPresent();

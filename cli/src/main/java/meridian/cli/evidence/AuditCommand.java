@@ -14,6 +14,7 @@ import meridian.cli.Terminal;
 import meridian.cli.backup.UnchangedFolder;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterOption;
+import meridian.cli.payment.VerifyCommand;
 import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
@@ -80,6 +81,8 @@ public final class AuditCommand implements Subcommand {
             var store = new BlockStore(platform, StorageSettings.defaults(), _ -> {});
             var archive = new Archive(platform, store);
             archive.open(EpochChain.of(genesis, Ed25519.SCHEME));
+            requireNotVoided(
+                    store, VerifyCommand.verifierOf(genesis, settings.genesis()).epochs());
             Checkpoint checkpoint = resume == null ? null : new Checkpoint(FileDisk.at(resume));
             Ledger resumed = checkpoint == null ? null : resumed(checkpoint, store.epochs());
             Ledger ledger = resumed != null ? resumed : atGenesis(genesis, settings);
@@ -88,6 +91,16 @@ public final class AuditCommand implements Subcommand {
             Terminal.out().println(run.toTheEnd(files.isWholeBackupOf(genesis.hash())));
         }
         return 0;
+    }
+
+    /// @param finished the restarts that were finished in the genesis file's folder
+    private static void requireNotVoided(BlockStore store, EpochChain finished) {
+        var newest = store.holdings().newest();
+        long bothReach = Math.min(finished.epoch(), store.epochs().epoch());
+        if (newest != null
+                && (finished.voids(newest.statement()) || finished.lastSharedEpoch(store.epochs()) < bothReach))
+            throw new CommandFailure("a restart ceremony has voided this history's height "
+                    + newest.statement().height());
     }
 
     private @Nullable Ledger resumed(Checkpoint checkpoint, EpochChain epochs) {

@@ -72,7 +72,7 @@ public final class VerifyCommand implements Subcommand {
     }
 
     /// One that knows of the restart ceremonies which were finished in the genesis file's folder.
-    static Verifier verifierOf(Genesis genesis, Path genesisFile) throws IOException {
+    public static Verifier verifierOf(Genesis genesis, Path genesisFile) throws IOException {
         var verifier = new Verifier(genesis, Ed25519.SCHEME);
         Path restarts = genesisFile.resolveSibling(EpochsFile.RESTARTS);
         if (Files.exists(restarts)) check(restarts, epochs -> verifier.follow(Json.parse(epochs)));

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.cli.PublicFiles;
 import meridian.cli.Terminal;
@@ -171,13 +172,14 @@ final class Withdrawal {
         if (!Files.exists(data)) return;
         Path aside = data.resolveSibling(
                 data.getFileName() + ".abandoned-" + Instant.now().getEpochSecond());
-        DurableFiles.move(data, aside);
-        try (var waiting = Files.newDirectoryStream(aside, "{letters,inbox-mark}.*")) {
-            for (Path kept : waiting) {
-                if (!Files.exists(data)) SecretFiles.createFolder(data);
-                DurableFiles.move(kept, data.resolve(kept.getFileName()));
-            }
+        List<Path> leaving;
+        try (Stream<Path> files = Files.list(data)) {
+            leaving = files.filter(file -> !file.getFileName().toString().matches("(letters|inbox-mark)\\..*"))
+                    .toList();
         }
+        if (leaving.isEmpty()) return;
+        if (!Files.exists(aside)) SecretFiles.createFolder(aside);
+        for (Path file : leaving) DurableFiles.move(file, aside.resolve(file.getFileName()));
         noteKept(aside);
     }
 

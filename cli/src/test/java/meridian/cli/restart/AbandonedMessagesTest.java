@@ -18,8 +18,14 @@ class AbandonedMessagesTest {
         Path recall = Files.writeString(
                 Files.createDirectory(bank.resolve("letters.1-G-0")).resolve("TO"), "recall");
         Path mark = Files.writeString(bank.resolve("inbox-mark.1-G-0"), "mark");
+        Object folder = Files.getAttribute(bank, "fileKey");
+
         Withdrawal.setAside(bank);
 
+        assertEquals(
+                folder,
+                Files.getAttribute(bank, "fileKey"),
+                "the messages left for a moment, so a kill could lose them");
         assertEquals(List.of("recall", "mark"), List.of(Files.readString(recall), Files.readString(mark)));
         assertFalse(Files.exists(index));
     }

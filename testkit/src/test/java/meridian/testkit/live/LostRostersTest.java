@@ -216,6 +216,8 @@ class LostRostersTest extends CeremonySandbox {
         Object[] verify = {"verify", receipt, "--genesis", dir.resolve("genesis.json")};
         awaitPayment();
         run("pay B01-1 B02-1 1.00 --receipt " + receipt);
+        run("down core-2");
+        Path voided = Files.move(dataOf("core-2"), root.resolve("voided"));
         loseAllButTheCopy();
         Path own = Files.copy(dir.resolve("genesis.json"), dir.resolve("core-2/genesis.json"));
         Path settings = dir.resolve("core-2/settings.json");
@@ -230,6 +232,7 @@ class LostRostersTest extends CeremonySandbox {
         run("restart finish " + file);
         Launcher.run(verify).failedWith("proves nothing");
         Launcher.run("verify", receipt, "--genesis", own).failedWith("proves nothing");
+        fails("a restart ceremony has voided", "audit --node core-2 --data " + voided);
     }
 
     @Test

@@ -18,6 +18,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.wire.Bytes;
 import meridian.server.objects.StoreSettings;
 import meridian.testkit.storage.ArchiveRig;
+import meridian.testkit.storage.Doctored;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
 import meridian.transport.process.StartupException;
@@ -104,6 +105,13 @@ class RestoreCommandsTest {
 
         Files.writeString(backup.resolve("evidence/1-2.settled"), "prooF");
         run("node", "check-backup", "core-1", backup).failedWith("is not sound");
+    }
+
+    @Test
+    void aMadeUpBlockBelowAGapMakesABackupUnsound() throws Exception {
+        Doctored.forgeBelowAGap(dataOf("core-1"));
+
+        run("node", "backup", "core-1", backup).failedWith("no certificate in it vouches");
     }
 
     private Path sealIntoAStore(String node) throws IOException {

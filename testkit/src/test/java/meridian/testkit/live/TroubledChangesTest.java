@@ -93,6 +93,16 @@ class TroubledChangesTest extends CeremonySandbox {
     }
 
     @Test
+    void aRunThatFollowsOneKilledInItsRestartStartsTheNodeFirst() throws Exception {
+        run("down");
+        Files.createFile(dir.resolve("core-3/restarting"));
+
+        assertEquals(1, exitCode(ROTATE), "there is no quorum");
+
+        assertTrue(member().isPresent());
+    }
+
+    @Test
     void andItsNewAddress() throws Exception {
         Path unwritable = DurableFiles.draftOf(cluster().settingsOf(cluster().node("core-3")));
         Files.createDirectories(unwritable.resolve("full"));

@@ -1,14 +1,25 @@
 package meridian.testkit.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import meridian.node.platform.FileDisk;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.Outcomes;
+import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Writer;
+import meridian.replica.storage.BlockLog;
 import meridian.replica.storage.StoredBlock;
+import meridian.testkit.simulation.machine.Dice;
+import meridian.transport.process.DurableFiles;
 
 /// Stored blocks that were changed by someone with no key.
 public final class Doctored {
@@ -37,6 +48,30 @@ public final class Doctored {
             file.putInt(at + 4, (int) checksum.getValue()).put(start, record);
         }
         return file.array();
+    }
+
+    /// Gives a data folder a first block of another time, with no certificate, and leaves out the second.
+    public static void forgeBelowAGap(Path data) throws IOException {
+        var real = new BlockLog(FileDisk.at(data), 1 << 20, new Dice(1));
+        long last = real.ranges().getLast().last();
+        List<byte[]> later =
+                LongStream.rangeClosed(3, last).mapToObj(real::read).toList();
+        StoredBlock first = StoredBlock.decode(requireNonNull(real.read(1)));
+        for (String folder : List.of("blocks", "backfill", "block-index"))
+            DurableFiles.deleteTree(data.resolve(folder));
+        Commit was = first.commit();
+        var forged =
+                new Commit(was.epoch(), 1, 1, was.block(), was.resultsRoot(), was.stateRoot(), was.historyRoot(), null);
+        BlockResults results = first.results();
+        var log = new BlockLog(FileDisk.at(data), 1 << 20, new Dice(1));
+        log.append(new StoredBlock(
+                        first.block(),
+                        new BlockResults(
+                                forged, results.history(), results.summary(), results.batches(), results.feeds()),
+                        null)
+                .encoded());
+        later.forEach(log::append);
+        log.sync();
     }
 
     /// With every operation declined.
