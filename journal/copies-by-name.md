@@ -23,8 +23,8 @@ one `TxId` and 10,000 UETRs neither blocks itself nor makes a list to walk.
 
 The longer seal also keeps its whole hash, and no plain reference has its length.
 
-**Cost.** A paid pacs.008 takes two to seven entries of the index, where it took one, and up to 55 more bytes. A new one is looked
-for under about 10 to 50 ids. A UETR with no `TxId` now waits for one look at the index before it is signed.
+**Cost.** A paid pacs.008 takes two to twelve entries of the index, where it took one, and up to 97 more bytes. A new one is looked
+for under about 10 to 100 ids. A UETR with no `TxId` now waits for one look at the index before it is signed.
 
 ## Wrong guesses
 
@@ -41,9 +41,9 @@ Each case is two pasts that leave a gateway the same ledger and the same message
 
 | Case | The other past |
 |---|---|
-| A copy with another UETR, `TxId`, date or agent, or with neither name and another `MsgId` | The sender made a second payment. Holding every like amount would stop each payroll and standing order |
+| A copy with another UETR, `TxId`, date or BIC, or with neither name and another `MsgId` | The sender made a second payment. Holding every like amount would stop each payroll and standing order |
 | A copy at another bank, by another `InstgAgt`, or restamped from before the register | That bank pays its own leg. It cannot read the first bank's ids |
-| A copy of what 4.0.0 paid that has lost its `TxId` or `InstrId` | Another payment between those accounts. The id and the seal are hashes of the lost text. Holding its like is possible, and is done for a lost UETR or agent. Here it would hold the ordinary traffic of every sender with no `TxId`, so it was not chosen |
+| A copy of what 4.0.0 paid that [looks new](bugs/copy-of-an-earlier-release.md) | Another payment between those accounts. The id and the seal are hashes of the lost text |
 | A return with another `RtrId` | A second part. The returns still never exceed their payment |
 | A second return with no `RtrId` and the same amount and date | A copy of the first. It is refused, and told to bring a `RtrId` |
 | What 1.0.0 paid stays `PDNG` if its accounts cannot be worked out | The same id and amount between other accounts. That release stored no content |
@@ -58,7 +58,7 @@ Two more are no false answers, and only a new feature would change them.
 - A payer can pay unasked, or use an offered id for another amount, since the ledger takes plain transfers. The ref covers the amount, so
   that credit never has the offer's ref, and the inbox gives its amount. Consent on the ledger would need the payee's signature in each transfer.
 
-## Open
+## Limits that were none
 
-Before the switch, the cancels of a declined transfer keep its lesser names. If a retry under a new UETR pays, a copy that has lost
-more than its UETR pays again. A row of pointers would cure it, at two receipts for each payment that shares a name with another. It was not built.
+Copies first still paid twice if they [had lost what 4.0.0 made an id of](bugs/copy-of-an-earlier-release.md), [traded an agent's identifier](bugs/copy-trades-its-agents-identifier.md),
+[stood beside a like neighbour](bugs/copy-in-a-crowd.md) or [followed a declined attempt](bugs/copy-of-a-retry.md). Each argument had overlooked that `PDNG` is true in both pasts.

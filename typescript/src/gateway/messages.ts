@@ -174,8 +174,10 @@ export class Messages {
       receipt.id === offer.id && receipt.bank === offer.from,
       `the receipt is for ${receipt.id} of ${receipt.bank}`,
     );
+    const outcome = await this.outcome(offer);
+    if (outcome === undefined) return undefined;
     // With no salt, the file claims only that the id went to something else.
-    const salt = isSealedWith(receipt, offer) ? offer.salt : "";
+    const salt = isSealedWith(receipt, offer) && outcome.reason !== "paid_under_another_ref" ? offer.salt : "";
     return proofFile({ message: offer.xml, salt, receipt: parseJson(receipt.file) });
   }
 

@@ -86,10 +86,7 @@ public final class VerifyMessageCommand implements Subcommand {
                 .toList();
         var directory = Directory.forReceipt(genesisFile.resolveSibling(Directory.NAME), genesis.roster(), banks);
         var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
-        Payment payment = sealedBy(transfer, transactionsWith(transfer.id(), translator, genesis));
-        if (!transfer.reference().isLongSeal()
-                && Seal.shortNameIn(transfer.reference()).isPresent())
-            Terminal.note("only 144 bits of the seal's hash were compared, since the transfer has no more");
+        Payment payment = sealedBy(transfer, transactionsWith(transfer.id(), translator, genesis), genesis);
         // The payer's bank made the seal, and could have put it on any transfer.
         Instruction read = payment.instruction();
         Route route = payment.transaction().route();
@@ -153,12 +150,14 @@ public final class VerifyMessageCommand implements Subcommand {
                 .toList();
     }
 
-    private Payment sealedBy(Operation.Transfer transfer, List<Payment> withId) {
+    private Payment sealedBy(Operation.Transfer transfer, List<Payment> withId, Genesis genesis) {
         if (withId.isEmpty()) throw new CommandFailure(file + " has no transaction with the id " + transfer.id());
         try {
-            return SealedTransaction.among(
-                            withId, transfer.reference(), HexFormat.of().parseHex(salt), true)
-                    .payment();
+            var sealed = SealedTransaction.among(
+                    withId, transfer.reference(), HexFormat.of().parseHex(salt), true);
+            SealedTransaction.caveatOn(transfer.reference(), sealed.seal(), genesis)
+                    .ifPresent(Terminal::note);
+            return sealed.payment();
         } catch (MalformedException e) {
             throw new CommandFailure(Causes.describe(e), e);
         }

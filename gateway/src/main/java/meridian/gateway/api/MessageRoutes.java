@@ -174,6 +174,8 @@ final class MessageRoutes {
                 new Invalid(
                         reason,
                         "OrgnlTxRef/CdtrAcct is neither the offer's account nor, by the directory, one of this bank's; the verdict was not taken");
+            case "missing_ref" ->
+                new Invalid(reason, "an acceptance gives its offer's 'ref' as AcctSvcrRef; the verdict was not taken");
             case "unknown_bank" ->
                 new Invalid(reason, "InstgAgt or InstdAgt names no one bank of this ledger; the verdict was not taken");
             default ->

@@ -6,6 +6,7 @@ import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Supplier;
 import meridian.client.post.Line;
+import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Message;
@@ -206,6 +207,10 @@ final class Case {
     void madeOn(Line line) {
         lines.addLast(line);
         if (lines.size() > MAX_LINES) lines.removeFirst();
+    }
+
+    Gist gist() {
+        return Gist.of(version, messageId, references, route);
     }
 
     References references() {

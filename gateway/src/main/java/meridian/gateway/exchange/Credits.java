@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +21,11 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.exchange.FateStore.Position;
 import meridian.gateway.iso.EarlierPayments;
+import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.agent.CutOver;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,7 @@ final class Credits {
 
     /// Or has paid this bank as much under another seal, as its gateways do if their secrets differ. With a second
     /// `ACSC` the customer would be credited twice.
-    private static final Verdict OTHER_REF = Verdict.rejected("AM05", "paid_under_another_ref");
+    private static final Verdict OTHER_REF = Verdict.rejected("AM05", Fate.UNDER_ANOTHER_REF);
 
     /// By a cancel that seals nothing, and so ends every offer of its id alike.
     private static final Verdict CANCELLED = Verdict.rejected("DS02", "cancelled");
@@ -113,9 +116,13 @@ final class Credits {
         return hasCaughtUp;
     }
 
+    boolean hasRead(long height) {
+        return next.height() > height;
+    }
+
     /// Completes once it has every credit up to this height, or fails with an [UnavailableException].
     CompletableFuture<Void> onceRead(long height, Duration timeout) {
-        if (next.height() > height) return CompletableFuture.allOf();
+        if (hasRead(height)) return CompletableFuture.allOf();
         var read = new CompletableFuture<Void>();
         var waiter = new Waiter(height, () -> read.complete(null));
         waiters.add(waiter);
@@ -135,12 +142,12 @@ final class Credits {
         return store.fatesOf(id);
     }
 
-    OptionalLong debtorOf(Ticket.Ref offer) {
-        return store.debtorOf(offer);
+    Optional<Gist> gistOf(Ticket.Ref offer) {
+        return store.gistOf(offer);
     }
 
-    void keepDebtorOf(Case paid) {
-        store.keepDebtor(paid.ticket.ref(), paid.route.debtor().accountDigest());
+    void keepGistOf(Case paid) {
+        store.keepGist(paid.ticket.ref(), paid.gist());
     }
 
     /// The payments from and to this bank that have a UETR, and would have this id without it.
@@ -167,7 +174,7 @@ final class Credits {
     Fate fateOf(Ticket ticket, long amount, List<Fate> known) {
         for (Fate fate : known) {
             if (fate.payer() != ticket.payer()) continue;
-            if (fate.ref().equals(ticket.ref())) return fate;
+            if (fate.ref().equals(ticket.ref()) && hasAllOf(ticket.seal(), fate)) return fate;
             // That the id went to something else than another offer does not say that it is not this one's.
             if (fate.verdict().equals(ID_REUSED)) continue;
             if (fate.verdict().equals(CANCELLED)) return endedBy(fate, ticket, amount, CANCELLED);
@@ -190,7 +197,15 @@ final class Credits {
                 other.pass(),
                 true,
                 other.height(),
-                other.index());
+                other.index(),
+                Reference.NONE);
+    }
+
+    /// A ref covers only what a short seal keeps of its hash. From version 4 of the rules on, a credit needs the rest.
+    boolean hasAllOf(Reference seal, Fate fate) {
+        if (!fate.isCredit() || Seal.hasWholeHashOf(seal, fate.seal())) return true;
+        CutOver fourth = gateway.agents().fourth();
+        return !fate.seal().isLongSeal() && (fate.isSealed() || fourth == null || fate.height() <= fourth.height());
     }
 
     /// Keeps what a receipt has shown, which the feed does not.

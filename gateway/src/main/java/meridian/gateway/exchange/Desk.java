@@ -252,7 +252,7 @@ final class Desk implements Credits.Listener {
     private boolean standsAlone(Fate credit) {
         return openUnder(credit.id()).stream()
                 .noneMatch(offer -> offer.ticket.payer() == credit.payer()
-                        && !offer.ticket.ref().equals(credit.ref()));
+                        && !(offer.ticket.ref().equals(credit.ref()) && credits.hasAllOf(offer.ticket.seal(), credit)));
     }
 
     private boolean isRetold(FeedEntry entry) {
@@ -402,7 +402,7 @@ final class Desk implements Credits.Listener {
         putAway(offer);
         close(offer);
         names.ended(offer);
-        if (fate.isCredit()) credits.keepDebtorOf(offer);
+        if (fate.isCredit()) credits.keepGistOf(offer);
         // Another of the bank's gateways may have handed out one that is only admitted here.
         if (fate.isCredit() || (!offer.isAdmitted && !offer.isKnownToSystem())) return;
         credits.remember(fate);

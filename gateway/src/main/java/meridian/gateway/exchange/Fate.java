@@ -10,6 +10,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.OperationProof;
+import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// @param debited the number of the payer's account. If none was debited, it holds the [#pass]
 /// @param isSealed whether it comes from a message, and not from a bare transfer
 /// @param height of the operation that used the id
+/// @param seal the reference of the transfer that credited, or none
 public record Fate(
         int payer,
         UUID id,
@@ -31,9 +33,17 @@ public record Fate(
         long debited,
         boolean isSealed,
         long height,
-        int index)
+        int index,
+        Reference seal)
         implements Writable {
+    /// The reason if an offer's id has paid its amount under another seal.
+    public static final String UNDER_ANOTHER_REF = "paid_under_another_ref";
+
     private static final int MAX_TEXT_BYTES = 64;
+    private static final int SEALED = 1;
+
+    /// Only in an index that 4.0.0 never opens.
+    private static final int SEAL_FOLLOWS = 2;
 
     /// Of either side of a transfer or a posted hold. A hold is never what was offered, whatever its reference.
     static Fate ofCredit(FeedEntry moved, boolean isSealed) {
@@ -49,11 +59,23 @@ public record Fate(
                 from.number(),
                 isSealed,
                 moved.height(),
-                moved.index());
+                moved.index(),
+                seal);
     }
 
     static Fate unpaid(Ticket ticket, long amount, Verdict verdict, long height, int index) {
-        return new Fate(ticket.payer(), ticket.id(), ticket.ref(), amount, verdict, null, 0, true, height, index);
+        return new Fate(
+                ticket.payer(),
+                ticket.id(),
+                ticket.ref(),
+                amount,
+                verdict,
+                null,
+                0,
+                true,
+                height,
+                index,
+                Reference.NONE);
     }
 
     static Fate unpaid(Ticket ticket, long amount, Verdict verdict, OperationProof used) {
@@ -67,7 +89,8 @@ public record Fate(
                 used.pass(),
                 true,
                 used.height(),
-                used.index());
+                used.index(),
+                Reference.NONE);
     }
 
     /// For the receipt of the operation that used the id. A credit needs none.
@@ -92,17 +115,27 @@ public record Fate(
     }
 
     static Fate read(Reader in) {
+        int payer = in.u16();
+        UUID id = Ticket.readId(in);
+        var ref = Ticket.Ref.read(in);
+        long amount = in.u64();
+        var verdict = new Verdict(in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES));
+        AccountId account = in.optional(key -> AccountId.ofKey(key.i64()));
+        long debited = in.u64();
+        int flags = in.u8();
+        MalformedException.require(flags <= (SEALED | SEAL_FOLLOWS), "a fate has two flags");
         return new Fate(
-                in.u16(),
-                Ticket.readId(in),
-                Ticket.Ref.read(in),
+                payer,
+                id,
+                ref,
+                amount,
+                verdict,
+                account,
+                debited,
+                (flags & SEALED) != 0,
                 in.u64(),
-                new Verdict(in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES), in.text(MAX_TEXT_BYTES)),
-                in.optional(key -> AccountId.ofKey(key.i64())),
-                in.u64(),
-                in.bool(),
-                in.u64(),
-                in.u32());
+                in.u32(),
+                (flags & SEAL_FOLLOWS) != 0 ? Reference.read(in) : Reference.NONE);
     }
 
     @Override
@@ -110,6 +143,8 @@ public record Fate(
         Ticket.writeId(out.u16(payer), id).put(ref).u64(amount);
         out.text(verdict.status()).text(verdict.code()).text(verdict.detail()).bool(account != null);
         if (account != null) out.i64(account.key());
-        out.u64(debited).bool(isSealed).u64(height).u32(index);
+        out.u64(debited).u8((isSealed ? SEALED : 0) | (seal.isEmpty() ? 0 : SEAL_FOLLOWS));
+        out.u64(height).u32(index);
+        if (!seal.isEmpty()) out.put(seal);
     }
 }

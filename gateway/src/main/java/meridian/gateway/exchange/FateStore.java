@@ -3,9 +3,9 @@ package meridian.gateway.exchange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import meridian.client.Feed;
+import meridian.gateway.iso.Gist;
 
 /// A bank's index of its credits and of the offers that it has seen end, by id, and of the payments from and to it by
 /// their short names. It may lose its latest writes or all of them, but never an earlier one alone. The payments are
@@ -35,11 +35,11 @@ public interface FateStore extends AutoCloseable {
 
     void write(Map<UUID, List<Fate>> fates, List<Named> named, Position position);
 
-    /// The digest of the debtor's account in an offer, if this gateway has kept it.
-    OptionalLong debtorOf(Ticket.Ref offer);
+    /// Empty unless this gateway has kept it.
+    Optional<Gist> gistOf(Ticket.Ref offer);
 
-    /// It follows from the offer's content, so no restart of the ledger voids it.
-    void keepDebtor(Ticket.Ref offer, long digest);
+    /// It follows from the offer, so no restart of the ledger voids it.
+    void keepGist(Ticket.Ref offer, Gist gist);
 
     /// Drops all from this position's height on, and then takes that position.
     void rewind(Position position);

@@ -82,6 +82,7 @@ final class Notary {
             if (!next.mayBeAccepted() || next.reservation.isUnderWay()) continue;
             if (fourth != null && !next.reservation.isReserved())
                 (reservations.mayTry(next) ? forLedger : deferred).add(next);
+            else if (reservations.mayMissACredit(next)) deferred.add(next);
             else if (needsLease) forWriter.add(next);
             else sendAcceptance(next, next.ticket.deadlineMs());
         }

@@ -211,7 +211,9 @@ final class Notices {
         Seal seal = Seal.of(paid.keyId(), paid.salt().array(), transaction.content());
         long amount = Translator.amountOf(transaction, gateway.genesis());
         MalformedException.require(
-                credit.ref().equals(Ticket.Ref.of(from, paid.id(), seal.reference(), amount)), "another was paid");
+                credit.ref().equals(Ticket.Ref.of(from, paid.id(), seal.reference(), amount))
+                        && credits.hasAllOf(seal.reference(), credit),
+                "another was paid");
         return new Delivery.Told(kind, from, credit.ref(), notice.xml(), credit, seal.salt(), paid.original());
     }
 }

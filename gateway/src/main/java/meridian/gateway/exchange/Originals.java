@@ -12,13 +12,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
-import meridian.gateway.iso.Customer;
+import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
+import meridian.gateway.iso.Seal;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
@@ -83,10 +86,14 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
         if (byText.stream().anyMatch(leg::is)) return leg;
         // A sender's own ClrSysRef may look like a place, so a TxId beside one must find it, if any TxId can.
         CutOver cutOver = gateway.agents().cutOver();
-        boolean isMissed = quoted.id() == null
-                && quoted.hasTxId()
-                && cutOver != null
-                && leg.place().height() > cutOver.height();
+        CutOver fourth = gateway.agents().fourth();
+        // A short seal can be compared in no other way.
+        boolean isShort = leg.isSealed() && (fourth == null || leg.place().height() <= fourth.height());
+        boolean isMissed =
+                (quoted.id() == null || (isShort && quoted.particulars().hasDateAndAgent()))
+                        && quoted.hasTxId()
+                        && cutOver != null
+                        && leg.place().height() > cutOver.height();
         return isMissed || !others.isEmpty() ? leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS) : leg;
     }
 
@@ -114,20 +121,24 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
                         : paid);
     }
 
-    /// Whether a credit was offered to this bank, and may have had these as its debtor. Only a gateway that had
-    /// the offer knows its debtor, since no node may be able to test a guess at that.
-    CompletableFuture<Boolean> mayHaveBeenOfferedBy(List<Customer> debtors, Leg credit, Duration timeout) {
-        return entryAt(credit.place(), timeout)
-                .thenApplyAsync(
-                        found -> found.filter(credits::isAcceptedCredit)
-                                .map(entry -> credits.debtorOf(
-                                        Fate.ofCredit(entry, true).ref()))
-                                .filter(kept -> kept.isEmpty()
-                                        || debtors.stream()
-                                                .allMatch(each ->
-                                                        !each.hasAccount() || each.accountDigest() == kept.getAsLong()))
-                                .isPresent(),
-                        loop::post);
+    /// What is left of a credit's message.
+    ///
+    /// @param offer null unless this gateway had it
+    record Kept(
+            Reference seal, boolean wasOffered, @Nullable Gist offer) {}
+
+    CompletableFuture<Kept> recordOf(Leg credit) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Fate fate = credits.fatesOf(credit.id()).stream()
+                            .filter(each -> each.isCredit() && each.payer() == credit.payer())
+                            .findFirst()
+                            .orElseThrow(() -> new UnavailableException("the gateway is behind the bank's feed"));
+                    boolean wasOffered = fate.isSealed() && Seal.isAccepted(fate.seal());
+                    return new Kept(
+                            fate.seal(), wasOffered, credits.gistOf(fate.ref()).orElse(null));
+                },
+                loop::post);
     }
 
     /// What the bank has been paid or offered under these ids, and what has their short name in either direction.

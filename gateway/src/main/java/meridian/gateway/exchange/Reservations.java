@@ -30,6 +30,7 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
         private int place = 1;
         private boolean isUnderWay;
         private boolean isReserved;
+        private long height;
 
         /// Who has that place, if that is known to be another offer.
         private @Nullable Holder holder;
@@ -75,6 +76,11 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
         return true;
     }
 
+    /// Whether the feed may yet show a credit from before its reservation. One that is paid unasked reserves nothing.
+    boolean mayMissACredit(Case offer) {
+        return offer.reservation.isReserved && !credits.hasRead(offer.reservation.height - 1);
+    }
+
     /// Takes the next step for each of these, and then gives it to `then`, whatever came of it.
     void advance(List<Case> offers, Consumer<Case> then) {
         if (offers.isEmpty()) return;
@@ -90,6 +96,8 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
                                 ? Status.PENDING
                                 : answers.get(i).status();
                         offers.get(i).reservation.isReserved = status == Status.CANCELLED;
+                        if (answers != null)
+                            offers.get(i).reservation.height = answers.get(i).height();
                         if (status == Status.CONFLICT) readHolder(offers.get(i), done);
                         else done.accept(offers.get(i));
                     }

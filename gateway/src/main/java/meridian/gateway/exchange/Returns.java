@@ -202,14 +202,20 @@ final class Returns {
                     .or(() -> Optional.of(Obstacle.NOT_CREDITED)));
         }
 
-        /// The debtor of an offer was found by its own bank alone, so this one's directory need not have it.
         private CompletableFuture<Optional<Obstacle>> claimUnlessInDoubt(Leg paid) {
-            Obstacle doubt = sent.doubtAbout(paid.credit(), request.translator);
-            if (doubt == null) return claim(paid.credit());
             return originals
-                    .mayHaveBeenOfferedBy(
-                            List.of(sent.parties().creditor(), sent.parties().formerDebtor()), paid, timeLeft())
-                    .thenCompose(may -> may ? claim(paid.credit()) : completedFuture(Optional.of(doubt)));
+                    .recordOf(paid)
+                    .thenComposeAsync(
+                            kept -> {
+                                Obstacle doubt = sent.doubtAbout(
+                                        paid.credit(),
+                                        kept.seal(),
+                                        kept.wasOffered(),
+                                        kept.offer(),
+                                        request.translator);
+                                return doubt == null ? claim(paid.credit()) : completedFuture(Optional.of(doubt));
+                            },
+                            request.settler.executor());
         }
 
         private CompletableFuture<Optional<Obstacle>> claim(Return.Credit paid) {

@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import meridian.client.UnavailableException;
 import meridian.client.store.RocksLogs;
 import meridian.client.store.RocksOwner;
+import meridian.gateway.iso.Gist;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
@@ -156,20 +156,20 @@ final class RocksFates implements FateStore {
     }
 
     @Override
-    public OptionalLong debtorOf(Ticket.Ref offer) {
-        return read(debtorKeyOf(offer), in -> OptionalLong.of(in.i64()), OptionalLong.empty());
+    public Optional<Gist> gistOf(Ticket.Ref offer) {
+        return read(gistKeyOf(offer), in -> Optional.of(Gist.read(in)), Optional.empty());
     }
 
     @Override
-    public void keepDebtor(Ticket.Ref offer, long digest) {
+    public void keepGist(Ticket.Ref offer, Gist gist) {
         var _ = access(open -> {
-            open.put(unlogged, debtorKeyOf(offer), new Writer().i64(digest).toBytes());
-            return digest;
+            open.put(unlogged, gistKeyOf(offer), gist.encoded());
+            return gist;
         });
     }
 
     /// It is shorter than an id.
-    private static byte[] debtorKeyOf(Ticket.Ref offer) {
+    private static byte[] gistKeyOf(Ticket.Ref offer) {
         return Arrays.copyOf(offer.encoded(), 2 * Long.BYTES - 1);
     }
 
@@ -187,7 +187,7 @@ final class RocksFates implements FateStore {
 
     private void rewind(RocksDB open, RocksIterator row, long height) throws RocksDBException {
         byte[] key = row.key();
-        // The position, the owner and debtors have shorter keys.
+        // The position, the owner and gists have shorter keys.
         if (key.length < 2 * Long.BYTES) return;
         List<Fate> all = Reader.decode(
                 row.value(),

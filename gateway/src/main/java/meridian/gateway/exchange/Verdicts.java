@@ -24,6 +24,7 @@ import meridian.protocol.port.Loop;
 final class Verdicts {
     static final String UNKNOWN = "unknown_payment";
     static final String AMBIGUOUS = "ambiguous_payment";
+    static final String MISSING_REF = "missing_ref";
     static final String UNAVAILABLE = "unavailable";
 
     /// A gateway that has just begun to listen gets the open offers within this time.
@@ -131,10 +132,10 @@ final class Verdicts {
 
     private Pacs002.Entry judge(Case offer, SystemVerdict verdict) {
         AccountId account = null;
-        if (verdict.accepts()
-                && verdict.particulars().creditor().hasAccount()
-                && offer.code == null
-                && offer.fate == null) {
+        boolean consents = verdict.accepts() && offer.code == null && offer.fate == null;
+        // Any other name may be copied from an offer of which this gateway has no trace.
+        if (consents && CaseNames.refIn(verdict).isEmpty()) return notTaken(verdict, MISSING_REF);
+        if (consents && verdict.particulars().creditor().hasAccount()) {
             account = verdict.accountFor(offer.route, offer.account, gateway.bank(), translator.get());
             if (account == null && !verdict.repeatsAccountOf(offer.route))
                 return notTaken(verdict, Obstacle.UNKNOWN_ACCOUNT.label());

@@ -10,12 +10,13 @@ import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
 
-/// Two bytes of a long seal for each of a transaction's `InstrId`, `EndToEndId` and `TxId`. By them any gateway of
-/// either bank can tell whether a message quotes that payment's, with no copy of the payment. The `MsgId` has none,
-/// since a resend may change it. The first bit of all is set for a pacs.009. A return has that bit, and zero for its
+/// Two bytes of a long seal for each of a transaction's `InstrId`, `EndToEndId`, `TxId` and `MsgId`. By them any
+/// gateway of either bank can tell whether a message quotes that payment's, with no copy of the payment.
+/// The first bit of all is set for a pacs.009. A return has that bit, and zero for its
 /// `InstrId`.
 public final class IdentifierCheck {
     private static final int AT = SealNames.NAMES_AT - SealNames.CHECK_BYTES;
+    private static final int MESSAGE_AT = SealNames.NAMES_AT - Short.BYTES;
 
     private static final short OF_A_RETURN = Short.MIN_VALUE;
 
@@ -27,6 +28,7 @@ public final class IdentifierCheck {
         var bytes = ByteBuffer.wrap(seal.bytes()).position(AT);
         for (String name : List.of(identity.instructionId(), identity.endToEndId(), identity.transactionId()))
             bytes.putShort(checkOf(id, name));
+        bytes.putShort(MESSAGE_AT, checkOf(id, Identity.nameIn(identity.messageId())));
         if (isBankTransfer) bytes.put(AT, (byte) (bytes.get(AT) | Byte.MIN_VALUE));
         if (identity.isReturn()) bytes.putShort(AT, OF_A_RETURN);
         return Reference.of(bytes.array());
@@ -41,7 +43,11 @@ public final class IdentifierCheck {
 
     /// Whether it gives anything that can be checked.
     public static boolean appliesTo(Original quoted) {
-        return givesAType(quoted) || namesIn(quoted.references()).stream().anyMatch(name -> !name.isEmpty());
+        return givesAType(quoted) || givesAName(quoted);
+    }
+
+    static boolean givesAName(Original quoted) {
+        return namesIn(quoted.references()).stream().anyMatch(name -> !name.isEmpty());
     }
 
     /// Unless the transfer with this id and reference shows that it has another identifier or type.
@@ -58,7 +64,12 @@ public final class IdentifierCheck {
         return true;
     }
 
-    private static boolean givesAType(Original quoted) {
+    /// Whether a long seal is of the message with this `MsgId`. A resend with another gets the same status.
+    static boolean isOfMessage(String messageId, UUID id, Reference stored) {
+        return ByteBuffer.wrap(stored.bytes()).getShort(MESSAGE_AT) == checkOf(id, Identity.nameIn(messageId));
+    }
+
+    static boolean givesAType(Original quoted) {
         return Kind.PAYMENT.mayBe(quoted.type()) != Kind.BANK_TRANSFER.mayBe(quoted.type());
     }
 

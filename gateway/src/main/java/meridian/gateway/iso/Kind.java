@@ -46,7 +46,7 @@ public enum Kind {
     }
 
     /// Of one that moves money.
-    String transaction() {
+    public String transaction() {
         return this == RETURN ? "TxInf" : "CdtTrfTxInf";
     }
 }

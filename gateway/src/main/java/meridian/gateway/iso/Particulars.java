@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /// fails, since a return that is paid must get its status again. What cannot be read agrees with nothing.
 ///
 /// @param sums each settlement amount that it gives
-public record Particulars(List<Sum> sums, Customer debtor, Customer creditor) {
+/// @param hasDateAndAgent whether it gives the settlement date and the debtor's agent themselves, and no stand-ins
+public record Particulars(List<Sum> sums, Customer debtor, Customer creditor, boolean hasDateAndAgent) {
     private static final int MAX_AMOUNT_LENGTH = 40;
 
     /// An amount as it is written.
@@ -40,7 +41,12 @@ public record Particulars(List<Sum> sums, Customer debtor, Customer creditor) {
                         .map(Sum::in)
                         .toList(),
                 RouteTerms.customerAt(transaction, "OrgnlTxRef", "Dbtr"),
-                RouteTerms.customerAt(transaction, "OrgnlTxRef", "Cdtr"));
+                RouteTerms.customerAt(transaction, "OrgnlTxRef", "Cdtr"),
+                !(transaction.text("OrgnlIntrBkSttlmDt") + transaction.text("OrgnlTxRef", "IntrBkSttlmDt")).isEmpty()
+                        && (RouteTerms.agentAt(transaction, "OrgnlTxRef", "DbtrAgt")
+                                        .isPresent()
+                                || RouteTerms.agentAt(transaction, "RtrChain", "CdtrAgt")
+                                        .isPresent()));
     }
 
     /// For a message that moves no money, and so can be refused whole.

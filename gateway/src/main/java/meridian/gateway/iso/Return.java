@@ -9,6 +9,7 @@ import meridian.gateway.iso.Message.References;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,8 @@ public record Return(
                                         .orElse(null),
                                 RouteTerms.customerAt(each, "RtrChain", "Dbtr"),
                                 RouteTerms.customerAt(each, "RtrChain", "Cdtr"),
-                                original.particulars().debtor()),
+                                original.particulars().debtor(),
+                                original.particulars().creditor()),
                         contentByUetr(message, read, header, each, original)));
             }
         }
@@ -121,9 +123,30 @@ public record Return(
                 : Obstacle.OTHER_AMOUNT;
     }
 
-    /// Null unless it names a recipient whom the directory does not have.
-    public @Nullable Obstacle doubtAbout(Credit credit, Translator translator) {
-        return parties.doubtAbout(credit, original.id() == null && original.hasTxId(), translator);
+    /// Null unless it quotes anything that the payment's seal and offer do not bear out. A payment from before version
+    /// 4 of the rules, or a plain transfer, has left nothing to compare with but its offer.
+    ///
+    /// @param offer null unless this gateway has it
+    /// @param wasOffered whether any had
+    public @Nullable Obstacle doubtAbout(
+            Credit credit, Reference seal, boolean wasOffered, @Nullable Gist offer, Translator translator) {
+        boolean hasItsNames = offer == null
+                || ((!IdentifierCheck.givesAType(original)
+                                || Kind.of(offer.type()).mayBe(original.type()))
+                        && SystemVerdict.haveSameNames(original.references(), offer.references()));
+        if (!hasItsNames || !hasItsMessageId(credit, seal, offer)) return Obstacle.CONFLICTING_IDENTIFIERS;
+        Obstacle doubt = parties.doubtAbout(credit, offer, original.id() == null && original.hasTxId(), translator);
+        boolean hasNoRecord = wasOffered && offer == null && !seal.isLongSeal();
+        return hasNoRecord && doubt != Obstacle.CONFLICTING_IDENTIFIERS ? null : doubt;
+    }
+
+    /// A payment has the `MsgId` of each of its copies, and at most two are known. So another is a doubt, which the
+    /// transaction's own identifiers clear.
+    private boolean hasItsMessageId(Credit credit, Reference seal, @Nullable Gist offer) {
+        String quoted = original.messageId();
+        if (IdentifierCheck.givesAName(original)
+                || SystemVerdict.agrees(quoted, offer == null ? "" : offer.messageId())) return true;
+        return seal.isLongSeal() ? IdentifierCheck.isOfMessage(quoted, credit.id, seal) : offer == null;
     }
 
     /// Only the bank that was credited can return, and no earlier release has. So it has no agent or date by which

@@ -2,7 +2,10 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +17,14 @@ import org.jspecify.annotations.Nullable;
 /// @param debtor of its `RtrChain`
 /// @param creditor likewise
 /// @param formerDebtor of its `OrgnlTxRef`
+/// @param formerCreditor likewise
 public record ReturnParties(
-        @Nullable Agent sender, @Nullable Agent receiver, Customer debtor, Customer creditor, Customer formerDebtor) {
+        @Nullable Agent sender,
+        @Nullable Agent receiver,
+        Customer debtor,
+        Customer creditor,
+        Customer formerDebtor,
+        Customer formerCreditor) {
     /// Null unless it is known to name others than the two of this payment, or cannot be read.
     @Nullable
     Obstacle obstacleTo(Return.Credit credit, Translator translator) {
@@ -41,23 +50,45 @@ public record ReturnParties(
         return null;
     }
 
-    /// Null unless it names a recipient whom the directory does not have.
+    /// Null if the directory or the offer shows each party that it names to be the payment's. A conflict comes before
+    /// what is only unknown.
     ///
     /// @param isAgentProven whether the payment was found by its debtor's agent
     @Nullable
-    Obstacle doubtAbout(Return.Credit credit, boolean isAgentProven, Translator translator) {
-        for (Customer recipient : List.of(creditor, formerDebtor)) {
-            if (recipient.hasAccount()) {
-                if (accountOf(recipient, receiver, credit.from().bank(), translator) == null)
-                    return Obstacle.UNKNOWN_ACCOUNT;
-            } else if (receiver == null
-                    && !isAgentProven
-                    && !recipient.hasNoAgent()
-                    && translator.bankOf(recipient.agent()) < 0) {
-                return Obstacle.UNKNOWN_BANK;
-            }
+    Obstacle doubtAbout(Return.Credit credit, @Nullable Gist offer, boolean isAgentProven, Translator translator) {
+        var paying = new Side(credit.from(), receiver, offer == null ? null : offer.debtor(), translator);
+        var paid = new Side(credit.to(), sender, offer == null ? null : offer.creditor(), translator);
+        // The payer may have passed the payment on. An InstdAgt says so.
+        boolean mayBeAnyAgents = isAgentProven || (receiver != null && offer == null);
+        return Stream.of(
+                        paying.doubtAbout(creditor, mayBeAnyAgents),
+                        paying.doubtAbout(formerDebtor, mayBeAnyAgents),
+                        paid.doubtAbout(formerCreditor, false))
+                .flatMap(Optional::stream)
+                .max(Comparator.comparing(Obstacle.CONFLICTING_IDENTIFIERS::equals))
+                .orElse(null);
+    }
+
+    /// One of a payment's two accounts, and the customer whom its offer named for it.
+    private record Side(
+            AccountId account, @Nullable Agent settling, Gist.@Nullable Party offered, Translator translator) {
+        Optional<Obstacle> doubtAbout(Customer quoted, boolean mayBeAnyAgents) {
+            AccountId named = accountOf(quoted, settling, account.bank(), translator);
+            boolean isAsOffered = offered != null && quoted.accountDigest() == offered.account();
+            if (!isAsOffered && named != null && !named.equals(account))
+                return Optional.of(Obstacle.CONFLICTING_IDENTIFIERS);
+            boolean hasItsAgent = mayBeAnyAgents
+                    || quoted.hasNoAgent()
+                    || translator.bankOf(quoted.agent()) == account.bank()
+                    || (offered != null
+                            ? quoted.agent().equals(offered.agent())
+                                    || translator.router().isSame(quoted.agent(), offered.agent())
+                            : account.equals(translator.router().accountOf(quoted, quoted.agent(), account.bank())));
+            if (!hasItsAgent && (offered != null || isAtAnotherThan(account.bank(), quoted, translator)))
+                return Optional.of(Obstacle.CONFLICTING_IDENTIFIERS);
+            if (quoted.hasAccount() && named == null && !isAsOffered) return Optional.of(Obstacle.UNKNOWN_ACCOUNT);
+            return hasItsAgent ? Optional.empty() : Optional.of(Obstacle.UNKNOWN_BANK);
         }
-        return null;
     }
 
     private static boolean isAtAnotherThan(int bank, Customer customer, Translator translator) {

@@ -199,6 +199,11 @@ public record Seal(Reference reference, String salt, int mask) {
         return Arrays.equals(reference.bytes(), Short.BYTES, end, stored.bytes(), Short.BYTES, end);
     }
 
+    /// Whether a stored reference has all 208 bits of the hash of this seal.
+    public static boolean hasWholeHashOf(Reference seal, Reference stored) {
+        return stored.hex().startsWith(seal.hex().substring(2 * Short.BYTES), 2 * Short.BYTES);
+    }
+
     /// Of a stored seal. Empty for a transfer's, and for a rejection from before 3.0.0.
     static Optional<Obstacle> reasonIn(Reference stored) {
         byte[] bytes = stored.bytes();

@@ -126,13 +126,18 @@ public record SystemVerdict(
         return kind.mayBe(type)
                 && (references.uetr().isEmpty() || references.uetr().equalsIgnoreCase(offer.uetr()))
                 && agrees(messageId, offersMessageId)
-                && agrees(references.transaction(), offer.transaction())
-                && agrees(references.instruction(), offer.instruction())
-                && agrees(references.endToEnd(), offer.endToEnd())
+                && haveSameNames(references, offer)
                 && (settlementDate.isEmpty() || agrees(date, MessageReader.dayOf(settlementDate)));
     }
 
-    private static boolean agrees(String given, String own) {
+    /// As far as the first gives them, and but for the UETR.
+    static boolean haveSameNames(References given, References own) {
+        return agrees(given.transaction(), own.transaction())
+                && agrees(given.instruction(), own.instruction())
+                && agrees(given.endToEnd(), own.endToEnd());
+    }
+
+    static boolean agrees(String given, String own) {
         return nameIn(given).isEmpty() || nameIn(given).equals(nameIn(own));
     }
 

@@ -129,10 +129,12 @@ public final class Messages {
                 ? "/v1/feed/" + Json.integer(message.json(), "height") + "/" + Json.integer(message.json(), "index")
                         + "/receipt"
                 : pathOf(message) + "/proof";
-        return unlessPending(path)
-                .map(receipt -> message.isOffer()
-                        ? PaymentProof.fileOfOffer(message, receipt)
-                        : PaymentProof.file(message.xml(), message.text("salt"), receipt));
+        Optional<JsonNode> proven = unlessPending(path);
+        if (!message.isOffer())
+            return proven.map(receipt -> PaymentProof.file(message.xml(), message.text("salt"), receipt));
+        return proven.isEmpty()
+                ? proven
+                : outcome(message).map(outcome -> PaymentProof.fileOfOffer(message, outcome, proven.get()));
     }
 
     /// The payer's, by id, for each transaction that the ledger has decided. Each shows only

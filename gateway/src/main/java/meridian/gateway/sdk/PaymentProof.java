@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.SignedVerdict;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Directory;
@@ -52,12 +53,13 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
     }
 
     /// The payee's. It has no salt if the offer's id went to something else, and so claims only that.
-    static ObjectNode fileOfOffer(InboxMessage offer, JsonNode receipt) {
+    static ObjectNode fileOfOffer(InboxMessage offer, InboxMessage outcome, JsonNode receipt) {
         byte[] stored = Seal.untagged(
                 Reference.of(HexFormat.of().parseHex(receipt.path("reference").asString(""))));
         String kind = Json.text(receipt, "kind");
         boolean isItsOwn = Arrays.equals(
                         stored, Seal.untagged(Ticket.parse(offer.text("ticket")).seal()))
+                && !outcome.text("reason").equals(Fate.UNDER_ANOTHER_REF)
                 && (kind.equals("cancel")
                         || (kind.equals("transfer")
                                 && Json.text(receipt, "amount").equals(offer.text("amount"))));

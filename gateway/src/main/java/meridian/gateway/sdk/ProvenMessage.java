@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import meridian.client.Reasons;
 import meridian.gateway.exchange.SignedVerdict;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs008;
@@ -43,7 +44,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param returned null unless it is a pacs.004
 /// @param hasOthers whether its document has further messages, which no gateway has handled
-record ProvenMessage(Payment payment, @Nullable Return returned, boolean hasOthers, Translator translator) {
+/// @param hasUnsealedParts whether its message has elements that no gateway reads, or hides another transaction
+record ProvenMessage(
+        Payment payment,
+        @Nullable Return returned,
+        boolean hasOthers,
+        boolean hasUnsealedParts,
+        Translator translator) {
     /// It speaks of bytes that the text no longer has.
     private static final Pattern DECLARATION = Pattern.compile("^\uFEFF?<\\?xml\\s[^>]*\\?>");
 
@@ -63,10 +70,18 @@ record ProvenMessage(Payment payment, @Nullable Return returned, boolean hasOthe
                     payments.getFirst(),
                     returned,
                     !recast.document().unhandled().isEmpty(),
+                    hasUnsealedParts(message, recast.payments().getFirst(), posted.kind()),
                     translator);
         } catch (Invalid refusal) {
             throw new MalformedException("its message cannot be read: " + refusal.explanation());
         }
+    }
+
+    private static boolean hasUnsealedParts(String text, Element message, Kind kind) {
+        var read = List.of("GrpHdr", "OrgnlGrpInf", kind.transaction());
+        var start = Pattern.compile("<([^<>:/\\s]+:)?" + kind.transaction() + "[\\s>]");
+        return message.children().stream().anyMatch(part -> !read.contains(part.name()))
+                || start.matcher(text).results().count() > 1;
     }
 
     long amount() {
@@ -161,11 +176,12 @@ record ProvenMessage(Payment payment, @Nullable Return returned, boolean hasOthe
             require(
                     named < 0 || named == transfer.to().bank(),
                     "the money went to another bank than the message names, by the directory as it is now");
-            if (seal != null
-                    && !transfer.reference()
-                            .hex()
-                            .startsWith(seal.reference().hex().substring(2 * Short.BYTES), 2 * Short.BYTES))
-                lines.add("only 144 bits of the seal's hash were compared, since the transfer has no more");
+            if (seal != null)
+                SealedTransaction.caveatOn(
+                                transfer.reference(), seal, translator.payers().genesis())
+                        .ifPresent(lines::add);
+            if (!payment.message().totalsAgree())
+                lines.add("the header's totals are not what was paid, and the seal does not cover them");
             if (returned != null)
                 lines.add("the file does not show that " + credited
                         + " made the payment that is returned; check that it did");
@@ -182,6 +198,7 @@ record ProvenMessage(Payment payment, @Nullable Return returned, boolean hasOthe
                         "this is no pacs.008, so the verdict is the gateway's own, and the bank's system was not asked");
         }
         if (hasOthers) lines.add("the file proves nothing of the document's other messages");
+        if (hasUnsealedParts) lines.add("the file proves nothing of the elements that stand beside the transaction");
         return lines;
     }
 

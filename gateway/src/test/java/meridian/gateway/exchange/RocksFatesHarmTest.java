@@ -65,6 +65,7 @@ class RocksFatesHarmTest {
                 1,
                 false,
                 height,
-                0);
+                0,
+                Reference.NONE);
     }
 }

@@ -10,13 +10,15 @@ import meridian.gateway.exchange.FateStore.Named;
 import meridian.gateway.exchange.FateStore.Position;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Reference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RocksFatesRewindTest {
     private static Fate credit(int payer, long id, long height) {
         var ref = new Ticket.Ref(payer, id);
-        return new Fate(payer, new UUID(0, id), ref, 1, Verdict.PAID, new AccountId(9, 1), 1, true, height, 0);
+        return new Fate(
+                payer, new UUID(0, id), ref, 1, Verdict.PAID, new AccountId(9, 1), 1, true, height, 0, Reference.NONE);
     }
 
     @Test

@@ -18,8 +18,8 @@ class TrayTest {
     private static final Ticket TICKET =
             new Ticket(0, new UUID(1, 2), new Ticket.Ref(3, 4), 0, Reference.NONE, new Bytes(new byte[0]));
 
-    private static final Delivery.Ended CREDIT = Delivery.Ended.of(
-            new Fate(0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), 1, true, 7, 0));
+    private static final Delivery.Ended CREDIT = Delivery.Ended.of(new Fate(
+            0, TICKET.id(), TICKET.ref(), 1, Verdict.PAID, new AccountId(1, 1), 1, true, 7, 0, Reference.NONE));
 
     private long nanos;
     private final Tray tray = new Tray(

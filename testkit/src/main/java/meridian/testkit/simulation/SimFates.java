@@ -5,7 +5,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -14,12 +13,13 @@ import meridian.client.UnavailableException;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.FateStore;
 import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Gist;
 
 /// A gateway's index of credits. It outlives every other process, since a real one may be lost with any.
 final class SimFates implements FateStore {
     private final Map<UUID, List<Fate>> byId = new HashMap<>();
     private final Set<Named> byName = new LinkedHashSet<>();
-    private final Map<Ticket.Ref, OptionalLong> debtors = new HashMap<>();
+    private final Map<Ticket.Ref, Gist> gists = new HashMap<>();
     private Position position = Position.START;
     private int processes;
     long lookUps;
@@ -69,13 +69,13 @@ final class SimFates implements FateStore {
     }
 
     @Override
-    public OptionalLong debtorOf(Ticket.Ref offer) {
-        return debtors.getOrDefault(offer, OptionalLong.empty());
+    public Optional<Gist> gistOf(Ticket.Ref offer) {
+        return Optional.ofNullable(gists.get(offer));
     }
 
     @Override
-    public void keepDebtor(Ticket.Ref offer, long digest) {
-        debtors.put(offer, OptionalLong.of(digest));
+    public void keepGist(Ticket.Ref offer, Gist gist) {
+        gists.put(offer, gist);
     }
 
     @Override
@@ -90,7 +90,7 @@ final class SimFates implements FateStore {
     public void clear() {
         byId.clear();
         byName.clear();
-        debtors.clear();
+        gists.clear();
         position = Position.START;
     }
 

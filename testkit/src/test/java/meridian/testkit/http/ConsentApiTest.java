@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import meridian.protocol.json.Json;
 import meridian.testkit.http.SmallLedger.Answer;
@@ -57,12 +58,12 @@ class ConsentApiTest extends FollowUpsOverHttp {
             assertEquals(
                     200, reload("bic,COBADEFF,B02\niban," + IBAN + ",B02-1\n").status());
             offer("B01", sent);
-            var _ = next("B02", "pacs.008", id);
+            var offered = next("B02", "pacs.008", id);
             assertEquals(
                     200, reload("bic,COBADEFF,B03\niban," + IBAN + ",B03-55\n").status());
             offer("B01", sent);
 
-            assertEquals("taken", refusal(verdict(id, "ACCP", "")));
+            assertEquals("taken", refusal(withRefOf(offered, verdict(id, "ACCP", ""))));
             var _ = next("B02", "pacs.002", id);
 
             assertEquals("ACSC", send("B01", sent));
@@ -117,6 +118,53 @@ class ConsentApiTest extends FollowUpsOverHttp {
     }
 
     @Test
+    void norAtAGatewayThatHasNoTraceOfTheFirstOffer() throws Exception {
+        UUID id = randomUUID();
+        String first = fresh("M", transaction(id, "B01-2", "B02-2", "10"));
+        assertEquals("RJCT MS03", offerAndJudge(first, id, verdict(id, "RJCT", "")));
+        wipeTheGateway();
+        offer("B03", first.replace("B01", "B03"));
+        var _ = next("B02", "pacs.008", id);
+
+        assertEquals("400 missing_ref", refusal(verdict(id, "ACCP", "")));
+        assertEquals("PDNG rejected", send("B02", verdict(id, "RJCT", "")));
+    }
+
+    @Test
+    void aReturnMayQuoteTheCreditorOfItsOfferOrTheAccountThatWasCreditedAndNoOther() throws Exception {
+        UUID id = randomUUID();
+        String diverting = verdict(id, "ACCP", naming("OrgnlTxRef", "Cdtr", account("B02-16")));
+        assertEquals("ACSC", offerAndJudge(fresh("M", transaction(id, "B01-15", "B02-15", "9")), id, diverting));
+
+        var answers = new LinkedHashMap<String, String>();
+        answers.put(naming("OrgnlTxRef", "Cdtr", account("B02-15")), "ACSC");
+        answers.put(naming("OrgnlTxRef", "Cdtr", account("B02-16")), "ACSC");
+        answers.put(tag("OrgnlTxRef", agent("CdtrAgt", "B02")), "ACSC");
+        answers.put(tag("OrgnlGrpInf", tag("OrgnlMsgId", "M")), "ACSC");
+        answers.put(naming("OrgnlTxRef", "Cdtr", account("B02-17")), "PDNG conflicting_identifiers");
+        answers.put(naming("OrgnlTxRef", "Cdtr", account("4711")), "PDNG unknown_account");
+        answers.put(naming("RtrChain", "Cdtr", account("4711")), "PDNG unknown_account");
+        answers.put(tag("OrgnlTxRef", agent("CdtrAgt", "B03")), "PDNG conflicting_identifiers");
+        answers.put(tag("OrgnlTxRef", agent("CdtrAgt", "B77")), "PDNG conflicting_identifiers");
+        answers.put(tag("OrgnlGrpInf", tag("OrgnlMsgId", "other")), "PDNG conflicting_identifiers");
+        assertReturnsGet(answers, id);
+
+        wipeTheGateway();
+        answers.put(naming("OrgnlTxRef", "Cdtr", account("B02-15")), "PDNG conflicting_identifiers");
+        answers.put(tag("OrgnlTxRef", agent("CdtrAgt", "B77")), "PDNG unknown_bank");
+        assertReturnsGet(answers, id);
+    }
+
+    /// Sends one with each of these additions.
+    private void assertReturnsGet(Map<String, String> answers, UUID payment) throws Exception {
+        for (var each : answers.entrySet()) {
+            String name = randomUUID().toString().replace("-", "");
+            assertEquals(
+                    each.getValue(), send("B02", pacs004("M", part(name, payment, "1", each.getKey()))), each.getKey());
+        }
+    }
+
+    @Test
     void anAcceptanceCreditsTheAccountThatItNamesOrIsNotTaken() throws Exception {
         assertEquals(
                 200,
@@ -126,15 +174,16 @@ class ConsentApiTest extends FollowUpsOverHttp {
             UUID id = randomUUID();
             String sent = fresh("M", transaction(id, "B01-4", "B02-4", "1"));
             offer("B01", sent);
-            var _ = next("B02", "pacs.008", id);
+            var offered = next("B02", "pacs.008", id);
             for (String unknown : List.of(
                     account("b02-5"), account("B03-5"), account("4711"), tag("IBAN", OTHER_IBAN), "", named + named))
                 assertEquals(
                         "400 unknown_account",
-                        refusal(verdict(id, "ACCP", naming("OrgnlTxRef", "Cdtr", unknown))),
+                        refusal(withRefOf(offered, verdict(id, "ACCP", naming("OrgnlTxRef", "Cdtr", unknown)))),
                         unknown);
 
-            assertEquals("taken", refusal(verdict(id, "ACCP", naming("OrgnlTxRef", "Cdtr", named))));
+            assertEquals(
+                    "taken", refusal(withRefOf(offered, verdict(id, "ACCP", naming("OrgnlTxRef", "Cdtr", named)))));
             assertEquals("ACSC", send("B01", sent));
         }
         assertEquals(List.of("1000.00", "1003.00"), List.of(balance("B02-4"), balance("B02-5")));
@@ -179,12 +228,7 @@ class ConsentApiTest extends FollowUpsOverHttp {
         answers.put(naming("RtrChain", "Cdtr", account("b01-8")), "PDNG unknown_account");
         answers.put(naming("RtrChain", "Cdtr", account("4711")), "PDNG unknown_account");
         answers.put("<OrgnlIntrBkSttlmAmt Ccy='EUR'>51</OrgnlIntrBkSttlmAmt>", "PDNG other_amount");
-        int number = 0;
-        for (var each : answers.entrySet())
-            assertEquals(
-                    each.getValue(),
-                    send("B02", pacs004("M", part("R" + number++, id, "1", each.getKey()))),
-                    each.getKey());
+        assertReturnsGet(answers, id);
         assertEquals("950.00", balance("B01-7"));
 
         String right = pacs004("M", part("right", id, "1", naming("RtrChain", "Cdtr", tag("IBAN", IBAN))));

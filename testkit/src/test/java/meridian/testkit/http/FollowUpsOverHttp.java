@@ -125,8 +125,7 @@ abstract class FollowUpsOverHttp extends MessagesOverHttp {
     String offerAndJudge(String sent, UUID id, String verdict) throws Exception {
         var waiting = new FutureTask<>(() -> send("B01", sent));
         Thread.startVirtualThread(waiting);
-        var _ = next("B02", "pacs.008", id);
-        var _ = send("B02", verdict);
+        var _ = send("B02", withRefOf(next("B02", "pacs.008", id), verdict));
         return waiting.get();
     }
 

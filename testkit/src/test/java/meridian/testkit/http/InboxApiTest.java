@@ -133,7 +133,7 @@ class InboxApiTest extends MessagesOverHttp {
                 ledger.asBank("B02", "/v1/inbox/" + Json.text(offer, "ticket"), null)
                         .status());
 
-        assertEquals(List.of("PDNG accepted"), send("B02", verdict(id, "ACCP", "")));
+        assertEquals(List.of("PDNG accepted"), send("B02", withRefOf(offer, verdict(id, "ACCP", ""))));
         assertEquals(List.of("ACSC"), outcomeAt("B02", id));
         assertEquals(List.of("ACSC"), send("B01", sent));
         assertEquals(
@@ -328,10 +328,10 @@ class InboxApiTest extends MessagesOverHttp {
                 select(Json.text(next("B03", "pacs.008", ids.get(0)), "xml"), "pacs.008.001.08", "//CdtrAcct", "."));
         List<String> banks = List.of("B03", "B02", "B02", "B02", "B01");
         for (int i = 0; i < ids.size(); i++) {
-            if (i == 1 || i == 4)
-                assertEquals(i == 4, next(banks.get(i), "pacs.008", ids.get(i)).has("account"));
+            JsonNode offer = next(banks.get(i), "pacs.008", ids.get(i));
+            if (i == 1 || i == 4) assertEquals(i == 4, offer.has("account"));
             String named = "<OrgnlTxRef><CdtrAcct><Id>" + account("B02-6") + "</Id></CdtrAcct></OrgnlTxRef>";
-            String said = verdict(ids.get(i), "ACCP", i == 1 ? named : "");
+            String said = withRefOf(offer, verdict(ids.get(i), "ACCP", i == 1 ? named : ""));
             String bank = banks.get(i);
             SmallLedger.await(
                     "the verdict is taken",

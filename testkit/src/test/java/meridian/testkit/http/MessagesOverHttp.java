@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /// Tests that send pacs.008 to one [SmallLedger], which they share.
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -63,5 +64,10 @@ abstract class MessagesOverHttp {
 
     private static String bankOf(String account) {
         return account.substring(0, account.indexOf('-'));
+    }
+
+    static String withRefOf(JsonNode offer, String verdict) {
+        String ref = "<AcctSvcrRef>" + offer.path("ref").asString() + "</AcctSvcrRef>";
+        return verdict.replace("</TxInfAndSts>", ref + "</TxInfAndSts>");
     }
 }

@@ -55,6 +55,33 @@ class SealsApiTest extends FollowUpsOverHttp {
         assertEquals("1006.00", balance("B02-" + account));
     }
 
+    @Test
+    void aReturnIsNotPaidIfOnlyItsUetrFits() throws Exception {
+        UUID id = randomUUID();
+        assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T-31", 31, "5")));
+
+        String another = pacs004("M", part("R", byTxId("another") + quote(id), "1"));
+        assertEquals("PDNG conflicting_identifiers", send("B02", another));
+        assertEquals("ACSC", send("B02", another.replace("another", "T-31")));
+    }
+
+    @Test
+    void aReturnIsComparedWithEachIdentifierOfItsOffer() throws Exception {
+        UUID id = randomUUID();
+        String offer = withBothNames(id, "T-32", 32, "5").replace("B03", "B01");
+        assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
+
+        for (String wrong : List.of(
+                tag("OrgnlInstrId", "other"),
+                tag("OrgnlEndToEndId", "other"),
+                tag("OrgnlTxId", "other"),
+                tag("OrgnlGrpInf", tag("OrgnlMsgId", "other")),
+                tag("OrgnlGrpInf", tag("OrgnlMsgNmId", "pacs.009.001.08"))))
+            assertEquals("PDNG conflicting_identifiers", send("B02", pacs004("M", part("R", id, "1", wrong))), wrong);
+        String right = tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlMsgNmId", "pacs.008.001.08"));
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1", right, tag("OrgnlTxId", "T-32")))));
+    }
+
     /// From B03 to B02, between their accounts of this number.
     void transfer(Object id, int account, String reference) throws Exception {
         String json = "{'id':'%s','from':'B03-%d','to':'B02-%d','amount':'1.00','reference':'%s'}"

@@ -219,9 +219,10 @@ class StatusRequestsApiTest extends FollowUpsOverHttp {
         String original = withBothNames(id, "T28", 28, "8").replace(">M<", ">M28<");
         ledger.awaitServing(GATEWAY);
         var _ = ledger.asBank("B03", "/v1/messages?timeout_ms=1", original);
-        String ticket = fields(next("B02", "pacs.008", id), "ticket").getFirst();
+        var offer = next("B02", "pacs.008", id);
+        String ticket = fields(offer, "ticket").getFirst();
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(original)));
-        var _ = send("B02", verdict(id, "ACCP", ""));
+        var _ = send("B02", withRefOf(offer, verdict(id, "ACCP", "")));
 
         assertEquals(List.of("RJCT", "AM05", "paid_under_another_id"), outcomeOf(ticket));
         assertEquals("1008.00", balance("B02-28"));

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -145,16 +146,19 @@ class DeviceKeysTest {
         cluster.get("B01", "/v1/inbox?timeout_ms=500");
         String message = pacs008("M", transaction(id, "B02-9", "B01-9", "1.00"))
                 .replace("2027-01-05T09:00:00Z", Instant.now().toString());
+        var refs = new ArrayList<String>();
         eventually("the offer comes", () -> {
             cluster.postForText("B02", "/v1/messages?timeout_ms=50", message);
-            return cluster.get("B01", "/v1/inbox?timeout_ms=200")
-                    .json()
-                    .toString()
-                    .contains(id.toString());
+            for (var each :
+                    cluster.get("B01", "/v1/inbox?timeout_ms=200").json().path("messages")) {
+                if (each.toString().contains(id.toString()))
+                    refs.add(each.path("ref").asString());
+            }
+            return !refs.isEmpty();
         });
         token.behave(fault);
-        String verdict = "<FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>" + id
-                + "</OrgnlUETR><TxSts>ACCP</TxSts></TxInfAndSts></FIToFIPmtStsRpt>";
+        String verdict = "<FIToFIPmtStsRpt><TxInfAndSts><AcctSvcrRef>" + refs.getFirst()
+                + "</AcctSvcrRef><TxSts>ACCP</TxSts></TxInfAndSts></FIToFIPmtStsRpt>";
         cluster.postForText("B01", "/v1/messages", verdict);
         return statuses(cluster.postForText("B02", "/v1/messages?timeout_ms=30000", message))
                 .getFirst();

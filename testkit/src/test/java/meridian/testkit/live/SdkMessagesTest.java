@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -22,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.client.ClientSettings;
@@ -176,27 +178,61 @@ class SdkMessagesTest {
     /// The payer uses the id of its offer of 10.00 for a plain transfer, with none or a part of the offer's seal.
     @ParameterizedTest
     @CsvSource({
-        "11.00, false, RJCT AM05",
-        "10.00, false, B01 has used up",
-        "11.00, true, RJCT AM05",
-        "10.00, true, ACSC"
+        "11.00, 0, RJCT AM05",
+        "10.00, 0, B01 has used up",
+        "11.00, 24, RJCT AM05",
+        "10.00, 24, B01 has used up",
+        "10.00, 32, ACSC"
     })
-    void thePayeeCanProveWhateverThePayerDoesWithTheIdOfAnOffer(String amount, boolean hasSeal, String proven)
+    void thePayeeCanProveWhateverThePayerDoesWithTheIdOfAnOffer(String amount, int bytesOfSeal, String proven)
             throws Exception {
+        InboxMessage offer = offerAndPayByHand(amount, seal -> seal.substring(0, 2 * bytesOfSeal));
+
+        String statement = verify(payee.proof(offer).orElseThrow()).statement();
+        assertTrue(statement.startsWith(proven), statement);
+    }
+
+    @Test
+    void aSealThatKeepsOnly144BitsPaysNoOfferAndProvesNothing() throws Exception {
+        InboxMessage offer = offerAndPayByHand("10.00", seal -> "1000" + seal.substring(4, 48) + "5a".repeat(8));
+        assertEquals(
+                "paid_under_another_ref", payee.outcome(offer).orElseThrow().text("reason"));
+
+        JsonNode proof = ((ObjectNode) payee.proof(offer).orElseThrow()).put("salt", offer.text("salt"));
+        assertFails(proof, "only a part of the seal's hash", _ -> {});
+        Launcher.run(verifyMessage(proof)).failedWith("only a part of the seal's hash");
+    }
+
+    @Test
+    void aProofSaysWhatWasAddedToItsMessageOutsideTheSeal() throws Exception {
+        JsonNode proof = payee.proof(offerAndPayByHand("10.00", seal -> seal)).orElseThrow();
+        var caveats = Map.of(
+                "<CtrlSum>99999</CtrlSum></GrpHdr>", "totals are not what was paid",
+                "</GrpHdr><RmtInf>Invoice 99</RmtInf>", "beside the transaction",
+                "<Txs><CdtTrfTxInf></CdtTrfTxInf></Txs></GrpHdr>", "beside the transaction");
+        for (var each : caveats.entrySet()) {
+            String doctored = Json.text(proof, "message").replace("</GrpHdr>", each.getKey());
+            String statement = verify(((ObjectNode) proof.deepCopy()).put("message", doctored))
+                    .statement();
+            assertTrue(statement.contains(each.getValue()), statement);
+            assertFalse(verify(proof).statement().contains(each.getValue()));
+        }
+    }
+
+    /// Offers 10.00, and uses its id for a plain transfer whose reference is made of the offer's seal.
+    private static InboxMessage offerAndPayByHand(String amount, UnaryOperator<String> ofSeal) throws Exception {
         UUID id = UUID.randomUUID();
         var _ = payer.sendOnce(payment(id, "B02-1", "10.00"), Duration.ofMillis(100));
         InboxMessage offer =
                 await(payee, each -> each.isOffer() && each.id().orElseThrow().equals(id));
         String reference =
-                hasSeal ? Ticket.parse(offer.text("ticket")).seal().hex().substring(0, 48) : "";
+                ofSeal.apply(Ticket.parse(offer.text("ticket")).seal().hex());
         Path file = Files.writeString(
                 dir.resolve("instead.csv"),
                 "id,from,to,amount,reference\n%s,B01-1,B02-1,%s,%s\n".formatted(id, amount, reference));
         cluster.run("submit", file).succeeded();
         var _ = await(payee, each -> each.isOutcome() && each.ref().equals(offer.ref()));
-
-        String statement = verify(payee.proof(offer).orElseThrow()).statement();
-        assertTrue(statement.startsWith(proven), statement);
+        return offer;
     }
 
     @Test
@@ -294,9 +330,16 @@ class SdkMessagesTest {
     }
 
     private static void assertOnlyItsMessageVerifies(JsonNode proof, String word) throws Exception {
+        Launcher.run(verifyMessage(proof)).succeeded();
+        JsonNode changed = ((ObjectNode) proof.deepCopy())
+                .put("message", Json.text(proof, "message").replace(word, "FRAD"));
+        Launcher.run(verifyMessage(changed)).failedWith("not the transaction that was paid");
+    }
+
+    private static Object[] verifyMessage(JsonNode proof) throws Exception {
         Path message = Files.writeString(dir.resolve("message.xml"), Json.text(proof, "message"));
         Path receipt = Files.write(dir.resolve("receipt.json"), Json.toBytes(proof.path("receipt")));
-        Object[] command = {
+        return new Object[] {
             "verify-message",
             message,
             "--receipt",
@@ -306,9 +349,6 @@ class SdkMessagesTest {
             "--genesis",
             cluster.files().genesisFile()
         };
-        Launcher.run(command).succeeded();
-        Files.writeString(message, Json.text(proof, "message").replace(word, "FRAD"));
-        Launcher.run(command).failedWith("not the transaction that was paid");
     }
 
     @Test

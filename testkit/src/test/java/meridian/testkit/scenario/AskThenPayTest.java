@@ -288,11 +288,10 @@ class AskThenPayTest {
         consortium.runFor(Duration.ofSeconds(3));
         systems.send(payer, offer, message.replace("<UETR>", named), LONG, _ -> {});
         var _ = next(payee, Delivery.Offered.class);
-        String verdicts = accepting("OrgnlTxId", "T") + accepting("OrgnlMsgId", "unknown");
+        String verdicts = rejecting("OrgnlTxId", "T") + rejecting("OrgnlMsgId", "unknown");
         var statuses = new ArrayList<Pacs002.Entry>();
-        systems.agreement().accepted(offer);
         systems.judge(payee, "<FIToFIPmtStsRpt>" + verdicts + "</FIToFIPmtStsRpt>", statuses::addAll);
-        assertEquals(Verdict.PAID, next(payee, Delivery.Ended.class).fate().verdict());
+        assertEquals("MS03", next(payee, Delivery.Ended.class).fate().verdict().code());
 
         SimGateway stranger = consortium.bank(2).gateway();
         String namesake = systems.pacs008(strangers, PAYEE, 6).replace("<UETR>", named);
@@ -306,16 +305,21 @@ class AskThenPayTest {
 
     /// As when the system posts its verdict to both gateways, and only the other had the offer.
     @Test
-    void aVerdictByTxIdAloneAcceptsNoOfferThatIsHandedOutAfterIt() {
+    void aVerdictByTxIdAloneEndsNoOfferThatIsHandedOutAfterIt() {
         systems.poll(payee, 0, Duration.ofMillis(1), _ -> {});
         consortium.runFor(Duration.ofSeconds(3));
         String namesake = systems.pacs008(offer, PAYEE, 6).replace("<UETR>", "<TxId>T</TxId><UETR>");
 
-        systems.judge(payee, "<FIToFIPmtStsRpt>" + accepting("OrgnlTxId", "T") + "</FIToFIPmtStsRpt>", _ -> {});
+        systems.judge(payee, "<FIToFIPmtStsRpt>" + rejecting("OrgnlTxId", "T") + "</FIToFIPmtStsRpt>", _ -> {});
         systems.send(payer, offer, namesake, LONG, _ -> {});
         var _ = next(payee, Delivery.Offered.class);
 
         assertEquals(Verdict.rejected("AB05", "payee_silent"), sendAndWait(payer, offer, namesake));
+    }
+
+    /// Unlike an acceptance, it is taken without a `ref`.
+    private static String rejecting(String identifier, String name) {
+        return accepting(identifier, name).replace("ACCP", "RJCT");
     }
 
     private static String accepting(String identifier, String name) {

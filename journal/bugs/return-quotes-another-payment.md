@@ -1,0 +1,17 @@
+# A return was paid though not all that it quoted was its payment's
+
+**Found by** a model-run test of returns, and by reading.
+
+**How it showed.** A return with the right UETR was paid with another `MsgId` or creditor. At a gateway that lacked the offer, so was one with an unlisted recipient. For a payment from before the switch, any identifier passed. The money always went to the account that had paid.
+
+**Cause.** What could not be compared was taken to agree.
+
+**Fix.** A long seal has a check of the `MsgId`. The payee's gateway keeps the identifiers and parties of each offer that is paid. A party that neither the directory nor that offer bears out leaves the return `PDNG`. Beside a short seal, a `TxId` with its date and agent must find the payment.
+
+**Not chosen.** Holding every return with another `MsgId`. That held the return of a public Fedwire sample, whose UETR, `InstrId` and `EndToEndId` all fit. A copy under a new `MsgId` is the same payment and leaves no trace, so another `MsgId` is only a doubt, which those identifiers clear. Nor checks of the accounts in the seal. A node could test its guess at a customer.
+
+**What has no fix.** A short seal is a salted hash of the whole transaction, and a plain transfer has no identifiers at all. At a gateway without the offer, a true and a false `EndToEndId` then meet the same ledger. Holding both would stop every ordinary return of what 4.0.0 paid. So such a return is paid if nothing that is known contradicts it, and only to the account that paid.
+
+**Cost.** Two bytes in a seal, and a longer row for each paid offer. A return that quotes an unlisted account must go to the gateway that had the offer, or leave the account out. A crash can lose the latest of those rows.
+
+**Test.** `ConsentApiTest.aReturnMayQuoteTheCreditorOfItsOfferOrTheAccountThatWasCreditedAndNoOther`, `SealsApiTest`, `ShortSealsApiTest`.
