@@ -8,8 +8,12 @@
 
 **Fix.** `Floor.above`, through which every read passes, raises it to the highest height that any caller may have been given. That holds without a quorum too. Doing so only while there is a quorum was not chosen, since the promise has no such condition. A gateway that has just started asks a quorum once, unless its own start batch has shown it the present. With no quorum it goes by the certificates on its disk.
 
-**What cannot be cured.** A gateway that starts on an empty or old disk, and hears no quorum, has nothing to tell it of its earlier answers. A power loss can also take back the newest COMMIT certificate, which is written without a sync. That could be cured by a sync before every answer, which was not tried. `OwnFloorTest.norDoesOneThatLostPower` is expected to fail.
+**After a power loss.** The first fix missed that the newest COMMIT certificate is written without a sync, and that a spare has no certificate for its writer's answers. Now every answer passes `AnswerGate`, which holds it until the file `early` has a synced height that covers it. That is 16 bytes at the end of two slots in turn, where 4.0.0 does not look. It rides on the sync of an early certificate, and the banks of a process share it. If the sync fails, the gateway stops and the answer is `pending`.
 
-**Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page.
+Storing a height ahead, as a lease, would spare most syncs. It was not chosen: after a crash in an outage no node could prove that height.
 
-**Test.** `OwnFloorTest.noKindOfReadIsBelow…` and `…DoesNotGoBelowItsLastLifesAnswers`. The checker now holds each gateway to its own answers. Two cases had expected the balance from before an early answer. One now expects the later one, and the other reads at the spare, which gave no such answer.
+**What cannot be cured.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. The same holds for a disk that is wiped or rolled back. Only stopping payments on a hung disk would remove that case, so the gate waits one second and then lets answers pass until the disk is back.
+
+**Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page. A read at a new height, an answer from a COMMIT certificate and a spare's answer each wait for one sync, or two if one is under way. An early answer waits no longer.
+
+**Test.** `OwnFloorTest.noKindOfReadIsBelow…`, `…DoesNotGoBelowItsLastLifesAnswers`, `norDoesOneThatLostPower` and the three cases after it. The checker now holds each gateway to its own answers. Two cases had expected the balance from before an early answer. One now expects the later one, and the other reads at the spare, which gave no such answer.

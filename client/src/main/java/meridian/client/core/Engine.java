@@ -23,6 +23,7 @@ import meridian.client.core.read.Reads;
 import meridian.client.core.read.Receipts;
 import meridian.client.core.read.Rosters;
 import meridian.client.core.read.Switchover;
+import meridian.client.core.trust.AnswerGate;
 import meridian.client.core.trust.Assembler;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.CheckBudget;
@@ -72,6 +73,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Mail mail;
     final Certificates certificates;
     final Floor floor;
+    final AnswerGate gate;
     final Tenure tenure;
     final Reads reads;
     final FeedPace feedPace;
@@ -120,8 +122,9 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         inbox = new Inbox(loop, environment.settings(), this::afterCalls);
         fitness = new Fitness(environment, certificates);
         floor = new Floor(environment, certificates, fitness);
+        gate = new AnswerGate(environment, lineage.restarts(), this::failed);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, floor, fitness, queries, proven, this);
-        early = new EarlyCertificates(environment, certificates, floor, queries, this);
+        early = new EarlyCertificates(environment, certificates, floor, gate, queries, this);
         wishes = tenure.writes().callers().wishes();
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
@@ -164,6 +167,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         forks.witness().leave();
         feedPace.releaseAll();
         failReads();
+        gate.stop();
         inbox.endRunning();
         stopped.complete(null);
     }
@@ -287,6 +291,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     @Override
     public void restarted(Commit last) {
         lineage = new Lineage(certificates.epochs().restarts());
+        gate.restarted(lineage.restarts());
         rosters.restarted();
         floor.restarted(last.height());
         tenure.writes().restarted();
@@ -442,6 +447,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         receipts.review();
         balances.tick();
         floor.tick();
+        gate.tick();
         feedPace.tick(TICK.toNanos());
         if (tenure.isLive()) survey.tick();
         tenure.tick();

@@ -23,6 +23,7 @@ import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
 import meridian.client.Lineage;
 import meridian.client.Lookup;
+import meridian.client.Reasons;
 import meridian.client.ReceiptLookup;
 import meridian.client.Rival;
 import meridian.client.Turn;
@@ -293,8 +294,15 @@ public final class Gateway implements Receiver {
                 .unless(rivals);
         if (basis != null) submission.endWhen(this::isOutdated);
         environment.store().foresee(operations);
+        CompletableFuture<Answers> told = submission.future().thenCompose(_ -> tell(submission));
         inbox.offer(new Write(engine.tenure.writes(), submission));
-        return submission.future();
+        return told;
+    }
+
+    private CompletableFuture<Answers> tell(Submission submission) {
+        return engine.gate
+                .pass(submission.highestHeight())
+                .handle((_, failure) -> failure == null ? submission : submission.allPending(Reasons.STOPPED));
     }
 
     /// Uses up an id: the answer is its earlier outcome, or a certified `cancelled`.
@@ -318,12 +326,13 @@ public final class Gateway implements Receiver {
 
     /// Whether any of these is [#known].
     public CompletableFuture<Boolean> knowsAny(List<UUID> ids, Duration timeout) {
-        return call(
-                timeout,
-                deadline -> engine.reads.onceOpen(
-                        deadline,
-                        () -> completedFuture(ids.stream()
-                                .anyMatch(id -> engine.reads.find(id).answer() != null))));
+        return withNoCaller()
+                .call(
+                        timeout,
+                        deadline -> engine.reads.onceOpen(
+                                deadline,
+                                () -> completedFuture(ids.stream()
+                                        .anyMatch(id -> engine.reads.find(id).answer() != null))));
     }
 
     /// The positions of those ids that the bank has used, for the price of one lookup. It covers open ids too, so a
@@ -485,7 +494,10 @@ public final class Gateway implements Receiver {
         var _ = engine.stopped.thenRun(() -> over.complete(status()));
         var _ = submit(new byte[0], timeout)
                 .thenRun(() -> loop.post(() -> {
-                    var _ = engine.departure.begin(deadline).thenRun(() -> over.complete(status()));
+                    var _ = engine.departure
+                            .begin(deadline)
+                            .thenCompose(_ -> engine.gate.pass(engine.floor.highestGiven()))
+                            .thenRun(() -> over.complete(status()));
                 }));
         return over;
     }
@@ -561,8 +573,17 @@ public final class Gateway implements Receiver {
 
     private <T> CompletableFuture<T> offer(
             boolean isQuery, boolean isPatient, Duration timeout, LongFunction<CompletableFuture<T>> body) {
-        var read = new Read<>(isQuery, isPatient, deadlineNanos(timeout), body, new CompletableFuture<>());
+        var read = new Read<T>(
+                isQuery,
+                isPatient,
+                deadlineNanos(timeout),
+                hasCaller ? deadline -> body.apply(deadline).thenCompose(this::onceSynced) : body,
+                new CompletableFuture<>());
         inbox.offer(read);
         return read.future();
+    }
+
+    private <T> CompletableFuture<T> onceSynced(T result) {
+        return engine.gate.pass(engine.floor.highestGiven()).thenApply(_ -> result);
     }
 }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import meridian.client.core.port.Answered;
 import meridian.client.core.port.EarlyStore;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 /// them in groups, so a disk that hangs does not stop the gateway's loop. One that is added several times, as by
 /// the banks that [share][EarlyShare] the file, is written once, and stays until it is removed as often.
 ///
-/// A slot has a CRC-32C, a version, a length and the certificate. One that fails its checksum is empty.
+/// A slot has a CRC-32C, a version, a length and the certificate. One that fails its checksum is empty. Slots 1 and 2
+/// take turns at an [AnsweredMark] in their last bytes, which no early certificate reaches.
 public final class EarlyFile implements EarlyStore, AutoCloseable {
     private static final System.Logger LOG = System.getLogger(EarlyFile.class.getName());
     private static final String NAME = "early";
@@ -82,6 +84,12 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     private final BitSet removed = new BitSet();
     private CompletableFuture<Void> synced = new CompletableFuture<>();
     private @Nullable Certificate<Commit> newest;
+    private Answered answered;
+    /// What the last sync that has begun covers, and its end.
+    private Answered marked;
+
+    private CompletableFuture<Void> markSynced = CompletableFuture.completedFuture(null);
+    private boolean isMarkAwaited;
     private boolean isWritePlanned;
     private boolean isRemovalPlanned;
     private boolean isClosed;
@@ -90,6 +98,7 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     private @Nullable Certificate<Commit> newestWritten;
     private boolean isNewestSynced = true;
     private int newestSlot;
+    private int markSlot;
     private @Nullable Exception failure;
 
     EarlyFile(Path folder) throws IOException {
@@ -105,6 +114,8 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
         // One with several names is still that of other banks too.
         if (!isWhole || (int) Files.getAttribute(file, "unix:nlink") > 1) DurableFiles.replace(file, content);
         for (int slot = 0; slot < SLOTS; slot++) load(slot, certificateIn(ByteBuffer.wrap(content), slot));
+        answered = marked = answeredIn(ByteBuffer.wrap(content));
+        markSlot = markIn(ByteBuffer.wrap(content), 1).equals(marked) ? 1 : 2;
         channel = disk.apply(FileChannel.open(file, WRITE));
         // The last process may have died before its sync.
         channel.force(false);
@@ -115,15 +126,33 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     }
 
     /// Gives a folder a file with only these, and without the empty slots at its end.
-    static void replace(Path folder, List<Certificate<Outcome>> early, @Nullable Certificate<Commit> newest)
+    static void replace(
+            Path folder, List<Certificate<Outcome>> early, @Nullable Certificate<Commit> newest, Answered answered)
             throws IOException {
-        var content = ByteBuffer.allocate((1 + early.size()) * SLOT_BYTES);
+        var content = ByteBuffer.allocate((1 + Math.max(1, early.size())) * SLOT_BYTES);
         ByteBuffer first = newest == null ? null : encode(ResultCertificate.of(newest));
         if (first != null && first.remaining() > SLOT_BYTES) throw new IOException("the newest is too large");
         if (first != null) content.put(first);
         for (int i = 0; i < early.size(); i++)
             content.position((1 + i) * SLOT_BYTES).put(encode(ResultCertificate.of(early.get(i))));
+        content.position(markOffset(1)).put(AnsweredMark.encode(answered));
         DurableFiles.replace(in(folder), content.array());
+    }
+
+    static Answered answeredIn(Path folder) throws IOException {
+        return answeredIn(slotsOf(folder));
+    }
+
+    private static Answered answeredIn(ByteBuffer slots) {
+        return markIn(slots, 1).max(markIn(slots, 2));
+    }
+
+    private static Answered markIn(ByteBuffer slots, int slot) {
+        return AnsweredMark.decode(slots.slice(markOffset(slot), AnsweredMark.BYTES));
+    }
+
+    private static int markOffset(int slot) {
+        return (slot + 1) * SLOT_BYTES - AnsweredMark.BYTES;
     }
 
     private void load(int slot, @Nullable ResultCertificate stored) {
@@ -187,7 +216,8 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
             return entry.synced;
         }
         int slot = taken.nextClearBit(1);
-        if (slot >= LAST - reserved || encode(ResultCertificate.of(certificate)).remaining() > SLOT_BYTES) return null;
+        if (slot >= LAST - reserved
+                || encode(ResultCertificate.of(certificate)).remaining() > SLOT_BYTES - AnsweredMark.BYTES) return null;
         taken.set(slot);
         added.add(new Entry(certificate, slot, synced));
         byHeight.put(commit.height(), added.getLast());
@@ -196,7 +226,7 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     }
 
     /// Adds all of these or none, and says which once they are synced. The file must be open.
-    boolean takeAll(List<Certificate<Outcome>> early, @Nullable Certificate<Commit> committed) {
+    boolean takeAll(List<Certificate<Outcome>> early, @Nullable Certificate<Commit> committed, Answered highest) {
         synchronized (this) {
             for (int i = 0; i < early.size(); i++) {
                 if (add(early.get(i)) != null) continue;
@@ -204,6 +234,7 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
                 return false;
             }
             if (committed != null) keepIfNewest(committed);
+            foresee(highest);
         }
         return sync();
     }
@@ -222,6 +253,25 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
     @Override
     public synchronized @Nullable Certificate<Commit> newest() {
         return newest;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> sync(Answered next) {
+        if (marked.covers(next)) return markSynced;
+        foresee(next);
+        isMarkAwaited = true;
+        planWrite();
+        return synced;
+    }
+
+    @Override
+    public synchronized void foresee(Answered next) {
+        answered = answered.max(next);
+    }
+
+    @Override
+    public synchronized Answered answered() {
+        return answered;
     }
 
     @Override
@@ -282,18 +332,24 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
         var freed = new BitSet();
         CompletableFuture<Void> done;
         Certificate<Commit> latest;
+        Answered mark = null;
         boolean syncs;
         synchronized (this) {
             for (Entry entry : added) {
                 if (entry.holders > 0) slots.put(entry.slot, entry.certificate);
             }
             added.clear();
-            boolean isBehind = !isNewestSynced || !Objects.equals(newest, newestWritten);
-            syncs = !slots.isEmpty() || (mustSync && (!removed.isEmpty() || isBehind));
+            boolean isBehind = !isNewestSynced || !Objects.equals(newest, newestWritten) || !marked.covers(answered);
+            syncs = !slots.isEmpty() || isMarkAwaited || (mustSync && (!removed.isEmpty() || isBehind));
             if (syncs) {
                 freed.or(removed);
                 removed.clear();
             }
+            if (syncs && !marked.covers(answered)) {
+                mark = marked = answered;
+                markSynced = synced;
+            }
+            isMarkAwaited = false;
             done = synced;
             synced = new CompletableFuture<>();
             latest = newest;
@@ -307,6 +363,7 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
             }
             for (var each : slots.entrySet()) put(each.getKey(), encode(ResultCertificate.of(each.getValue())));
             if (latest != null && !latest.equals(newestWritten)) putNewest(latest);
+            if (mark != null) putMark(mark);
             if (syncs) {
                 channel.force(false);
                 isNewestSynced = true;
@@ -332,9 +389,17 @@ public final class EarlyFile implements EarlyStore, AutoCloseable {
         if (encoded.remaining() <= SLOT_BYTES) put(newestSlot, encoded);
     }
 
-    private void put(int slot, ByteBuffer bytes) throws IOException {
+    private void putMark(Answered mark) throws IOException {
+        markSlot = markSlot == 1 ? 2 : 1;
+        putAt(markOffset(markSlot), AnsweredMark.encode(mark));
+    }
 
-        while (bytes.hasRemaining()) channel.write(bytes, (long) slot * SLOT_BYTES + bytes.position());
+    private void put(int slot, ByteBuffer bytes) throws IOException {
+        putAt((long) slot * SLOT_BYTES, bytes);
+    }
+
+    private void putAt(long offset, ByteBuffer bytes) throws IOException {
+        while (bytes.hasRemaining()) channel.write(bytes, offset + bytes.position());
     }
 
     private static ByteBuffer encode(ResultCertificate certificate) {

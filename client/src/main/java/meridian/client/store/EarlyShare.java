@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
+import meridian.client.core.port.Answered;
 import meridian.client.core.port.EarlyStore;
 import meridian.client.store.SharedEarlyFile.Place;
 import meridian.protocol.crypto.Hash;
@@ -37,6 +38,8 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
     // Guarded by this.
     private final SortedMap<Long, Certificate<Outcome>> held = new TreeMap<>();
     private @Nullable Certificate<Commit> newest;
+    private Answered answered;
+    private final CompletableFuture<EarlyFile> moved = new CompletableFuture<>();
     /// Null while it changes files, and once it is closed.
     private @Nullable SharedEarlyFile used;
 
@@ -55,6 +58,7 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
                 held.merge(stored.commit().height(), early, EarlyFile::later);
             if (stored instanceof ResultCertificate.Committed(var committed)) newest = committed;
         }
+        answered = EarlyFile.answeredIn(folder);
         if (shares) share();
         else used = new SharedEarlyFile(folder);
     }
@@ -74,9 +78,11 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
         try {
             SharedEarlyFile next = joinOrOffer(own, brought);
             use(next, brought);
+            moved.complete(next.file);
             if (next.equals(own)) own = null;
         } catch (IOException e) {
             failure = e;
+            moved.completeExceptionally(e);
             throw e;
         } finally {
             if (own != null) own.file.close();
@@ -101,7 +107,7 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
     private boolean join(SharedEarlyFile theirs, List<Certificate<Outcome>> brought) throws IOException {
         Path draft = DurableFiles.draftOf(EarlyFile.in(folder));
         if (!theirs.link(folder, draft)) return false;
-        if (theirs.file.takeAll(brought, newest())) {
+        if (theirs.file.takeAll(brought, newest(), answered())) {
             DurableFiles.move(draft, EarlyFile.in(folder));
             // A rename does nothing if both names are the same file's already.
             Files.deleteIfExists(draft);
@@ -152,6 +158,23 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
         if (used != null) used.file.keepIfNewest(certificate);
     }
 
+    @Override
+    public synchronized CompletableFuture<Void> sync(Answered next) {
+        answered = answered.max(next);
+        return used == null ? moved.thenCompose(file -> file.sync(next)) : used.file.sync(next);
+    }
+
+    @Override
+    public synchronized void foresee(Answered next) {
+        answered = answered.max(next);
+        if (used != null) used.file.foresee(next);
+    }
+
+    @Override
+    public synchronized Answered answered() {
+        return answered;
+    }
+
     /// Leaves the folder with a file of its own.
     @Override
     public void close() throws IOException {
@@ -167,7 +190,7 @@ final class EarlyShare implements EarlyStore, AutoCloseable {
         }
         try {
             List<Certificate<Outcome>> kept = all();
-            EarlyFile.replace(folder, kept, newest());
+            EarlyFile.replace(folder, kept, newest(), answered());
             kept.forEach(certificate -> last.file.remove(certificate.statement().height()));
         } catch (IOException e) {
             LOG.log(Level.WARNING, "the certificates of " + folder + " stay in its neighbours' file: " + e);

@@ -10,11 +10,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
+import meridian.client.core.port.Answered;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signature;
@@ -84,6 +86,31 @@ class EarlyFileTest {
         try (var file = new EarlyFile(folder)) {
             assertEquals(List.of(early(9)), file.all());
         }
+    }
+
+    @Test
+    void anEarlyAnswerNeedsNoSecondSyncForItsHeight() throws IOException {
+        try (var file = new EarlyFile(folder)) {
+            file.foresee(new Answered(0, 8));
+            add(file, 8);
+            assertEquals(new Answered(0, 8), EarlyFile.answeredIn(folder));
+            assertTrue(file.sync(new Answered(0, 8)).isDone());
+        }
+    }
+
+    @Test
+    void aTornWriteOfAnAnsweredHeightLeavesTheOneBefore() throws IOException {
+        byte[] before = {};
+        for (long height = 5; height <= 7; height++) {
+            try (var file = new EarlyFile(folder)) {
+                before = Files.readAllBytes(EarlyFile.in(folder));
+                file.sync(new Answered(0, height)).join();
+            }
+        }
+        byte[] bytes = Files.readAllBytes(EarlyFile.in(folder));
+        bytes[Arrays.mismatch(before, bytes)] ^= 1;
+        Files.write(EarlyFile.in(folder), bytes);
+        assertEquals(new Answered(0, 6), EarlyFile.answeredIn(folder));
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Executors;
+import meridian.client.core.port.Answered;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.Signature;
@@ -83,6 +84,23 @@ class EarlyShareTest {
             assertEquals(List.of(early(8)), b.all());
         }
         assertEquals(List.of(9L), heightsIn("a"));
+    }
+
+    @Test
+    void anAnsweredHeightStaysWithItsFolderAsTheBankJoinsAndLeaves() throws IOException {
+        try (var a = open("a")) {
+            a.sync(new Answered(0, 7)).join();
+            try (var b = new EarlyShare(folder("b"), Hash.ZERO, process, false)) {
+                b.sync(new Answered(0, 9)).join();
+                b.share();
+                assertEquals(new Answered(0, 9), EarlyFile.answeredIn(folder("b")));
+                b.sync(new Answered(1, 4)).join();
+            }
+            assertFalse(isShared());
+        }
+        try (var b = open("b")) {
+            assertEquals(new Answered(1, 4), b.answered());
+        }
     }
 
     @Test

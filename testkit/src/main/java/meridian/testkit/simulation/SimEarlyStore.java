@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import meridian.client.core.port.Answered;
 import meridian.client.core.port.EarlyStore;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
@@ -21,11 +22,19 @@ final class SimEarlyStore implements EarlyStore {
     private TreeMap<Long, Certificate<Outcome>> synced = new TreeMap<>();
     private @Nullable Certificate<Commit> newest;
     private @Nullable Certificate<Commit> newestSynced;
+    private Answered answered = Answered.NOTHING;
+    private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
     private Executor syncer = Runnable::run;
 
     /// @param next the loop of the process that now has the file, on which syncs end
     void syncOn(Executor next) {
         syncer = next;
+        disk = CompletableFuture.completedFuture(null);
+    }
+
+    /// In this life no height is synced before that completes. Otherwise it takes no time.
+    void holdHeightsUntil(CompletableFuture<Void> end) {
+        disk = end;
     }
 
     void losePower() {
@@ -66,6 +75,19 @@ final class SimEarlyStore implements EarlyStore {
     @Override
     public @Nullable Certificate<Commit> newest() {
         return newest;
+    }
+
+    @Override
+    public CompletableFuture<Void> sync(Answered next) {
+        return disk.thenRun(() -> answered = answered.max(next));
+    }
+
+    @Override
+    public void foresee(Answered next) {}
+
+    @Override
+    public Answered answered() {
+        return answered;
     }
 
     private void sync() {

@@ -272,6 +272,11 @@ public final class SimGateway extends Host {
         return new Peer.Gateway(bank, machine.dice().nextLong());
     }
 
+    /// Its disk syncs no answer's height before that completes.
+    public void holdHeightsUntil(CompletableFuture<Void> end) {
+        requireNonNull(index).early().holdHeightsUntil(end);
+    }
+
     @Override
     void launch(SimProcess life, Endpoint network) {
         Founding founding = world.founding();

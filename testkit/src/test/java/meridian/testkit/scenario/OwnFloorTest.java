@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +16,7 @@ import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
+import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
@@ -83,22 +85,61 @@ class OwnFloorTest {
         assertTrue(lower.isCompletedExceptionally());
     }
 
-    @Test
-    @KnownBug("the read went back")
-    void norDoesOneThatLostPower() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void norDoesOneThatLostPower(boolean isSpare, boolean hasPaid) {
+        SimGateway gateway = isSpare ? spare : writer;
         var given = new AtomicLong();
         leaveTheStandbyBehind(() -> {
-            given.set(await(writer.balance(alice.id(), 0)).height());
-            writer.cutPower();
+            given.set(
+                    hasPaid
+                            ? await(gateway.submit(transfer(), null, Await.COMMIT, ofSeconds(5)))
+                                    .height()
+                            : await(gateway.balance(alice.id(), 0)).height());
+            gateway.cutPower();
         });
-        writer.start();
+        gateway.start();
         consortium.runFor(ofSeconds(3));
 
-        var next = writer.balance(alice.id(), 1, true);
+        var next = gateway.balance(alice.id(), 1, true);
         consortium.await("the read to end", next::isDone);
 
-        ExpectedFailure.promise(() -> assertTrue(
-                next.isCompletedExceptionally() || next.join().height() >= given.get(), "the read went back"));
+        assertTrue(next.isCompletedExceptionally() || next.join().height() >= given.get(), "the read went back");
+    }
+
+    @Test
+    void noHeightIsGivenBeforeTheDiskHasIt() {
+        consortium.runFor(ofSeconds(2));
+        var disk = new CompletableFuture<Void>();
+        writer.holdHeightsUntil(disk);
+        var paid = writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5));
+        var read = writer.balance(alice.id(), 0);
+        consortium.runFor(ofMillis(800));
+        assertFalse(paid.isDone() || read.isDone());
+
+        disk.complete(null);
+        consortium.runFor(ofMillis(10));
+        assertTrue(paid.isDone() && paid.join().isApplied() && read.isDone());
+    }
+
+    @Test
+    void aDiskThatHangsDelaysOnlyTheFirstAnswer() {
+        consortium.runFor(ofSeconds(2));
+        writer.holdHeightsUntil(new CompletableFuture<>());
+        assertTrue(send(writer, transfer()).isApplied());
+
+        var next = writer.submit(transfer(), null, ofSeconds(5));
+        consortium.runFor(ofMillis(800));
+        assertTrue(next.isDone() && next.join().isApplied());
+    }
+
+    @Test
+    void aDiskThatFailsLeavesTheAnswerPending() {
+        consortium.runFor(ofSeconds(2));
+        writer.holdHeightsUntil(CompletableFuture.failedFuture(new IOException("the disk is gone")));
+
+        var paid = writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5));
+        assertEquals(Status.PENDING, await(paid).status());
     }
 
     @Test

@@ -7,8 +7,8 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Outcome;
 import org.jspecify.annotations.Nullable;
 
-/// The early certificates that no COMMIT certificate has confirmed yet, at most one for a height. Methods are called
-/// on the gateway's loop, and must not wait.
+/// The early certificates that no COMMIT certificate has confirmed yet, at most one for a height, and how high the
+/// gateway has answered. Methods are called on the gateway's loop, and must not wait.
 public interface EarlyStore {
     List<Certificate<Outcome>> all();
 
@@ -26,4 +26,13 @@ public interface EarlyStore {
     /// The one that [#keepIfNewest] has kept, in this life or an earlier one.
     @Nullable
     Certificate<Commit> newest();
+
+    /// Completes, on any thread, once [#answered] would cover this after a power loss.
+    CompletableFuture<Void> sync(Answered answered);
+
+    /// The same with the next sync, whatever causes that.
+    void foresee(Answered answered);
+
+    /// The highest of this life and earlier ones. After a crash it may be a neighbour's.
+    Answered answered();
 }

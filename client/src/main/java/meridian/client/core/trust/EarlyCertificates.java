@@ -76,18 +76,25 @@ public final class EarlyCertificates {
     private final EarlyStore store;
     private final Certificates certificates;
     private final Floor floor;
+    private final AnswerGate gate;
     private final Queries queries;
     private final Listener listener;
     private final TreeMap<Long, Held> byHeight = new TreeMap<>();
     private int asking;
 
     public EarlyCertificates(
-            Environment environment, Certificates certificates, Floor floor, Queries queries, Listener listener) {
+            Environment environment,
+            Certificates certificates,
+            Floor floor,
+            AnswerGate gate,
+            Queries queries,
+            Listener listener) {
         this.environment = environment;
         this.loop = environment.loop();
         this.store = environment.store().early();
         this.certificates = certificates;
         this.floor = floor;
+        this.gate = gate;
         this.queries = queries;
         this.listener = listener;
         for (var certificate : store.all()) hold(certificate, loop.nanoTime() - LATE_NANOS);
@@ -97,7 +104,10 @@ public final class EarlyCertificates {
     /// While the store is full or slow, callers are left to the COMMIT certificate.
     public void keep(Certificate<Outcome> certificate, BatchProof proof, Runnable answer) {
         Held held = byHeight.get(certificate.statement().height());
-        if (held == null) held = store(certificate, loop.nanoTime());
+        if (held == null) {
+            gate.foresee(certificate.statement().height());
+            held = store(certificate, loop.nanoTime());
+        }
         if (held == null || !held.commit().equals(certificate.statement().commit())) return;
         held.proofs.add(proof);
         floor.give(held.commit().height());

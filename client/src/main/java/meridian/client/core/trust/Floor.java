@@ -192,6 +192,10 @@ public final class Floor {
         return height;
     }
 
+    public long highestGiven() {
+        return highestGiven;
+    }
+
     /// The lowest state that may answer a read with this floor. In an outage the nodes that are left may lack the
     /// newest certificate, and then it need only be below nothing that a caller has had here.
     public long leastState(long minHeight) {

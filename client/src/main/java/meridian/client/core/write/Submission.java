@@ -325,6 +325,20 @@ public final class Submission implements Answers {
         unanswered--;
     }
 
+    /// The highest that any of its answers names, or 0.
+    public long highestHeight() {
+        long highest = 0;
+        for (long height : heights) highest = Math.max(highest, height);
+        return highest;
+    }
+
+    /// In place of answers that may not be given.
+    public Answers allPending(String reason) {
+        var untold = new Submission(operations, size(), turn, await, calledNanos, deadlineNanos);
+        untold.leaveRestPending(reason);
+        return untold;
+    }
+
     void leaveRestPending(String reason) {
         answerRest(Status.PENDING, reason);
     }
