@@ -7,7 +7,7 @@ import static meridian.testkit.invariant.Promise.RIGHT_RESULTS;
 import static meridian.testkit.invariant.Promise.UNKNOWN_ONLY_IF_SO;
 
 import java.time.Duration;
-import java.util.EnumSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +26,6 @@ import meridian.client.StampedIds;
 import meridian.client.Status;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountState;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
@@ -46,7 +45,7 @@ public final class Banks {
     private record BanksId(int bank, UUID id) {}
 
     /// What was executed while nothing was promised to its bank, so an id may have several outcomes.
-    private final Map<BanksId, Set<Outcome>> unpromised = new HashMap<>();
+    private final Map<BanksId, List<Placement>> unpromised = new HashMap<>();
 
     /// Of any bank, since a payee must be able to read what its payer was told.
     private long highestEarly;
@@ -66,11 +65,11 @@ public final class Banks {
     }
 
     /// All that the ledger has made of an id, also if its bank is a rogue.
-    public Set<Outcome> outcomesOf(int bank, UUID id) {
-        var outcomes = new HashSet<>(unpromised.getOrDefault(new BanksId(bank, id), Set.of()));
+    public List<Placement> placementsOf(int bank, UUID id) {
+        var all = new ArrayList<>(unpromised.getOrDefault(new BanksId(bank, id), List.of()));
         Placement promised = placementOf(bank, id);
-        if (promised != null) outcomes.add(promised.outcome());
-        return outcomes;
+        if (promised != null) all.add(promised);
+        return all;
     }
 
     /// Notes a call as it reaches a gateway, and returns what must be shown its answer.
@@ -163,8 +162,8 @@ public final class Banks {
             return;
         }
         unpromised
-                .computeIfAbsent(new BanksId(bank, placement.operation().id()), _ -> EnumSet.noneOf(Outcome.class))
-                .add(placement.outcome());
+                .computeIfAbsent(new BanksId(bank, placement.operation().id()), _ -> new ArrayList<>(1))
+                .add(placement);
     }
 
     private void returned(int bank, String gateway, long height) {

@@ -1,5 +1,6 @@
 package meridian.testkit.load;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -74,7 +75,10 @@ final class HostRun {
         long lastHeight =
                 ending.agree(Math.max(start.height(), with(load, feeds.soFar()).highestHeight()));
         return Confirmation.of(
-                with(load, feeds.finish(lastHeight, workload.pace().drainNanos())), traffic, doors);
+                with(load, feeds.finish(lastHeight, workload.pace().drainNanos())),
+                traffic,
+                doors,
+                Duration.ofMinutes(1));
     }
 
     private static Transcript with(Transcript load, List<FeedRead> feeds) {

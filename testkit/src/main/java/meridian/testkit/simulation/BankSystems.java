@@ -127,6 +127,7 @@ public final class BankSystems {
     /// The ids that gateways use for their own bookkeeping.
     private final Set<Offer> marks = new HashSet<>();
 
+    private final Map<Offer, Long> amounts = new HashMap<>();
     private final Map<String, Life> lives = new HashMap<>();
     private final Map<String, Hash> ownSecrets = new HashMap<>();
     private final Map<PublicKey, UUID> deposits = new HashMap<>();
@@ -237,6 +238,8 @@ public final class BankSystems {
         agreement.made(offer);
         marks.add(new Offer(offer.payer(), BookkeepingIds.ofKeptMessage(offer.id())));
         Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1).recast();
+        var sent = posted.document().messages().getFirst().transactions().getFirst();
+        amounts.putIfAbsent(offer, Translator.amountOf(sent, consortium.genesis()));
         if (Kind.of(posted.document().messages().getFirst().version()) == Kind.BANK_TRANSFER) agreement.accepted(offer);
         call(
                 gateway,
@@ -373,7 +376,7 @@ public final class BankSystems {
     public void poll(SimGateway gateway, long ack, Duration timeout, Consumer<Tray.Page> then) {
         call(gateway, life -> life.exchange().poll(ack, 100, timeout), page -> {
             for (Delivery message : page.messages()) {
-                if (message instanceof Delivery.Ended ended) heard(ended.fate());
+                if (message instanceof Delivery.Ended ended) heard(gateway, ended.fate());
             }
             then.accept(page);
         });
@@ -413,13 +416,21 @@ public final class BankSystems {
                 gateway,
                 life -> life.exchange().outcomeOf(ticket),
                 found -> found.map(Delivery.Ended::fate).ifPresent(fate -> {
-                    heard(fate);
+                    heard(gateway, fate);
                     then.accept(fate);
                 }));
     }
 
-    private void heard(Fate fate) {
-        heard("payee", new Offer(fate.payer(), fate.id()), fate.verdict());
+    private void heard(SimGateway payee, Fate fate) {
+        var offer = new Offer(fate.payer(), fate.id());
+        heard("payee", offer, fate.verdict());
+        if (fate.verdict().isRejection())
+            agreement.rejected(
+                    offer,
+                    payee.core().bank(),
+                    amounts.getOrDefault(offer, fate.amount()),
+                    fate.height(),
+                    fate.index());
     }
 
     private void heard(String who, Offer offer, Verdict verdict) {

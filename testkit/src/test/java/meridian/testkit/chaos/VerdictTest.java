@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import meridian.client.Basis;
 import meridian.testkit.chaos.Sample.Row;
 import meridian.testkit.chaos.check.Verdict;
@@ -49,6 +50,77 @@ class VerdictTest {
         run.feedPage(11, 30, 30, run.rows.subList(3, 5));
         run.feedPage(31, 30, 30, List.of());
         assertBreaks();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ACSC, ACSC, ACCP, 0, true",
+        "ACSC, ACSC, RJCT, 0, false",
+        "ACSC, '', ACCP, 0, false",
+        "RJCTMS03, RJCTMS03, RJCT, 0, true",
+        "RJCTMS03, RJCTMS03, ACCP, 0, false",
+        "RJCTMS03, RJCTAM05, RJCT, 0, false",
+        "RJCTAM05, RJCTAM05, ACCP, 0, false",
+        "RJCTAM04, RJCTAM04, ACCP, 0, false",
+        "RJCTAB05, '', ACCP, 7, true",
+        "RJCTTM01, RJCTTM01, ACCP, 4, false"
+    })
+    void eachStatusOfAnOfferNeedsItsCauseEvenInAnOutage(
+            String payer, String payee, String verdict, int seconds, boolean isSound) throws IOException {
+        offer(5, seconds, verdict, payer, payee);
+        if (isSound) assertBreaks();
+        else assertBreaks(Promise.BANKS_AGREE);
+    }
+
+    @Test
+    void anAcceptedOfferThatRunsOutNeedsAFault() throws IOException {
+        run.events.removeIf(event -> event instanceof Event.End);
+        offer(40, 7, "ACCP", "RJCTAB05", "RJCTAB05");
+        harm(20, 29, List.of(), false);
+        assertBreaks(Promise.ACCEPTED_IS_PAID);
+        harm(45, 50, List.of(), false);
+        assertBreaks();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 27, 0, true", "20, 27, 1, false", "20, 26, 0, false", "3, 22, 0, false"})
+    void aCancelledReturnNeedsALostGatewayAndSevenSecondsWithAQuorum(
+            int sent, int cancelled, int harmedBank, boolean isSound) throws IOException {
+        harm(21, 22, List.of(harmedBank), false);
+        run.events.add(new Event.CancelledReturn(cancelled * Sample.SECOND, sent * Sample.SECOND, 0, new UUID(1, 1)));
+        if (isSound) assertBreaks();
+        else assertBreaks(Promise.WITHIN_ORIGINAL);
+    }
+
+    @Test
+    void aMessageThatNeverCameNeedsTwoLostDisks() throws IOException {
+        run.events.add(new Event.Letter(30 * Sample.SECOND, Sample.SECOND, "pacs.004", false));
+        harm(5, 5, List.of(0), true);
+        harm(6, 6, List.of(), true);
+        assertBreaks(Promise.MESSAGE_ARRIVES);
+        harm(7, 7, List.of(0), true);
+        assertBreaks();
+    }
+
+    private void offer(int second, int took, String verdict, String payer, String payee) {
+        long ended = (second + took) * Sample.SECOND;
+        run.events.add(new Event.Offer(
+                ended,
+                second * Sample.SECOND,
+                ended,
+                0,
+                0,
+                new UUID(1, 1),
+                List.of(verdict),
+                false,
+                false,
+                false,
+                payer,
+                payee));
+    }
+
+    private void harm(int from, int until, List<Integer> banks, boolean losesDisk) {
+        run.events.add(new Event.Harm(until * Sample.SECOND, from * Sample.SECOND, banks, losesDisk));
     }
 
     @Test

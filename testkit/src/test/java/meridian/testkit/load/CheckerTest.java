@@ -5,6 +5,7 @@ import static meridian.protocol.operation.Outcome.INSUFFICIENT_FUNDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ class CheckerTest {
     private final List<Reading> readings = new ArrayList<>();
     private final Map<Long, Limit> limitsBefore = new HashMap<>();
     private final Map<Long, Limit> limitsAfter = new HashMap<>();
+    private long unconfirmed;
 
     @Test
     void outcomesAreJudgedInTheCertifiedOrder() {
@@ -115,6 +117,18 @@ class CheckerTest {
                 List.of(0, 4),
                 revisions.stream().map(each -> each.early().firstSequence()).toList());
         assertEquals(2, confirm(_ -> Answer.uncertified(Status.PENDING, "")).unconfirmed());
+    }
+
+    @Test
+    void anEarlyAnswerIsAskedForAgainAndFailsTheRunIfItStaysOpen() {
+        answers.add(new Answers(0, 0, 1, APPLIED.code(), 11, 0, Basis.VOTED, 0));
+        Answer open = Answer.uncertified(Status.PENDING, "");
+        var given = List.of(open, new Answer(Status.APPLIED, "", 11, 0, true, Basis.COMMIT))
+                .iterator();
+        confirm(Duration.ofMinutes(1), _ -> given.next());
+        assertEquals(List.of(), check(40, 60).examples());
+        confirm(_ -> open);
+        assertFinds("COMMIT certificate of 1 early", check(40, 60));
     }
 
     @Test
@@ -188,12 +202,18 @@ class CheckerTest {
     private Transcript transcript() {
         var log = new AnswerLog();
         answers.forEach(log::add);
-        byte[] sent = new Transcript(log, revisions, 0, readings, feeds, 0, 0).encoded();
+        byte[] sent = new Transcript(log, revisions, unconfirmed, readings, feeds, 0, 0).encoded();
         return Transcript.merge(List.of(Reader.decode(sent, Transcript::read)));
     }
 
     private Transcript confirm(IntFunction<Answer> finals) {
-        Transcript confirmed = Confirmation.of(transcript(), new OneEach(), Map.of(0, new Confirming(finals)));
+        return confirm(Duration.ZERO, finals);
+    }
+
+    private Transcript confirm(Duration patience, IntFunction<Answer> finals) {
+        Transcript confirmed =
+                Confirmation.of(transcript(), new OneEach(), Map.of(0, new Confirming(finals)), patience);
+        unconfirmed = confirmed.unconfirmed();
         revisions.addAll(confirmed.revisions());
         return confirmed;
     }

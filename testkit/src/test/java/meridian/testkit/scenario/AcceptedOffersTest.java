@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -12,6 +13,7 @@ import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
+import meridian.testkit.invariant.Agreement;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
@@ -47,6 +49,14 @@ class AcceptedOffersTest {
         consortium.await("the takeover", () -> spare.takeovers() > 0);
 
         assertPaidAtOnceAt(spare);
+    }
+
+    @Test
+    void theCheckerFindsARejectionOfWhatEvenARogueHasPaid() {
+        var paid = banks.paid(5);
+        var ofRogues = new Agreement(consortium.checker(), _ -> false);
+        ofRogues.rejected(paid, PAYEE, 6, 1, 0);
+        assertThrows(AssertionError.class, () -> ofRogues.rejected(paid, PAYEE, 5, 1, 0));
     }
 
     private SimGateway warmPayee() {

@@ -139,6 +139,12 @@ final class Service {
         return Collections.max(owed, Comparator.comparingLong(Gap::micros));
     }
 
+    /// Whether one of these banks had a noticeable wait for its transfers in this period.
+    boolean wasInterrupted(List<Integer> banks, long fromMicros, long toMicros) {
+        var period = new Gap(ALL_BANKS, fromMicros, toMicros);
+        return bankGaps.stream().anyMatch(gap -> banks.contains(gap.bank()) && gap.overlaps(period));
+    }
+
     List<String> lines() {
         var lines = new ArrayList<String>();
         lines.add("The longest gaps of 1 s or more in which no bank was served:");

@@ -28,6 +28,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         var listings = new Listings(header.banks().size());
         var reports = new Reports();
         var nodes = new Nodes(findings);
+        var fates = new MessageFates(header, findings);
         folder.readEvents(event -> {
             sent.accept(event);
             service.learn(event);
@@ -35,6 +36,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
             reports.learn(event);
             nodes.accept(event);
             outside.learn(event);
+            fates.learn(event);
         });
         nodes.finish();
         outside.consequences().forEach(service::learn);
@@ -51,6 +53,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
             service.accept(event);
         });
 
+        fates.check(service);
         var report = new ArrayList<>(service.lines());
         report.addAll(nodes.lines());
         report.add("Seed " + header.seed() + ": " + ledger.rows() + " transfers and cancels on the ledger");

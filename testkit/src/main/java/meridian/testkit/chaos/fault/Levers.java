@@ -15,6 +15,8 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Processes;
 import meridian.cli.cluster.Startup;
+import meridian.testkit.chaos.history.Event;
+import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
 import org.apache.commons.io.file.PathUtils;
@@ -33,9 +35,12 @@ final class Levers {
     private final Processes processes;
     private final Recorder recorder;
     private final Map<Entry, Harm> harmed = new LinkedHashMap<>();
+    private final Map<Entry, Long> harmedMicros = new LinkedHashMap<>();
+    private final List<Gateways> gateways;
     private final Set<Entry> copied = new HashSet<>();
 
-    Levers(Cluster cluster, Recorder recorder) {
+    Levers(Cluster cluster, List<Gateways> gateways, Recorder recorder) {
+        this.gateways = gateways;
         this.cluster = cluster;
         this.recorder = recorder;
         processes = new Processes(cluster);
@@ -44,6 +49,7 @@ final class Levers {
     /// All get their signal before any is waited for.
     void kill(List<Entry> victims) throws InterruptedException {
         recorder.note("kill " + victims);
+        victims.forEach(this::beginHarm);
         victims.stream()
                 .flatMap(victim -> processes.find(victim).stream())
                 .toList()
@@ -56,12 +62,14 @@ final class Levers {
 
     void pause(Entry victim) throws IOException, InterruptedException {
         recorder.note("pause " + victim);
+        beginHarm(victim);
         harmed.put(victim, Harm.PAUSED);
         signal("STOP", victim);
     }
 
     void drill(Entry node, String order) {
         recorder.note("drill " + node + " " + order);
+        beginHarm(node);
         harmed.put(node, Harm.DRILLED);
         var words = new ArrayList<>(List.of("drill", "--dir", cluster.dir().toString(), node.name()));
         words.addAll(List.of(order.split(" ", -1)));
@@ -71,6 +79,7 @@ final class Levers {
 
     void wipe(Entry killed) throws IOException {
         recorder.note("wipe " + killed);
+        recordHarm(killed, recorder.nowMicros(), true);
         PathUtils.deleteDirectory(cluster.dataOf(killed));
     }
 
@@ -87,6 +96,7 @@ final class Levers {
 
     void restoreCopy(Entry killed) throws IOException {
         recorder.note("put an old copy in place of the data of " + killed);
+        recordHarm(killed, recorder.nowMicros(), true);
         PathUtils.deleteDirectory(cluster.dataOf(killed));
         Files.move(copyOf(killed), cluster.dataOf(killed));
         copied.remove(killed);
@@ -106,6 +116,22 @@ final class Levers {
         patients.forEach(harmed::remove);
         new Startup(cluster).startListening(killed);
         if (!killed.isEmpty()) recorder.note("listening: " + killed);
+        for (Entry patient : patients) {
+            Long fromMicros = harmedMicros.remove(patient);
+            if (fromMicros != null) recordHarm(patient, fromMicros, false);
+        }
+    }
+
+    private void beginHarm(Entry victim) {
+        harmedMicros.putIfAbsent(victim, recorder.nowMicros());
+    }
+
+    private void recordHarm(Entry victim, long fromMicros, boolean losesDisk) {
+        List<Integer> banks = gateways.stream()
+                .filter(own -> own.all().stream().anyMatch(each -> each.name().equals(victim.name())))
+                .map(Gateways::bank)
+                .toList();
+        recorder.add(at -> new Event.Harm(at, fromMicros, banks, losesDisk));
     }
 
     void healAll() throws IOException, InterruptedException {

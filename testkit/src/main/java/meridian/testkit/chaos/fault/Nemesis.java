@@ -22,6 +22,9 @@ public final class Nemesis {
     private static final int FLURRY_STEPS = 60;
     private static final int DUEL_ROUNDS = 6;
 
+    /// At the end, for the promises that hold only with no fault.
+    private static final int CALM_MILLIS = 20_000;
+
     private final Cluster cluster;
     private final List<String> banks;
     private final Lookout lookout;
@@ -50,7 +53,7 @@ public final class Nemesis {
         this.banks = banks;
         this.lookout = lookout;
         this.recorder = recorder;
-        levers = new Levers(cluster, recorder);
+        levers = new Levers(cluster, gateways, recorder);
         this.gateways = gateways;
         office = new Office(cluster, recorder);
         rivals = new Rivals(cluster, http, levers, recorder);
@@ -70,6 +73,8 @@ public final class Nemesis {
                 recorder.note("== " + episode);
                 play(episode);
             }
+            recorder.note("== no faults");
+            Thread.sleep(CALM_MILLIS);
         } finally {
             levers.healAll();
         }

@@ -8,6 +8,7 @@ import java.util.List;
 import meridian.cli.Main;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
+import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
 
@@ -56,7 +57,9 @@ record Office(Cluster cluster, Recorder recorder) {
         recorder.note(line);
         var words = new ArrayList<>(List.of(command));
         words.addAll(List.of("--dir", cluster.dir().toString()));
+        long fromMicros = recorder.nowMicros();
         int actual = Main.run(words.toArray(String[]::new));
+        recorder.add(at -> new Event.Harm(at, fromMicros, List.of(), false));
         recorder.expect(Promise.GOVERNED, "the exit code of '" + line + "'", "" + exitCode, "" + actual);
     }
 }

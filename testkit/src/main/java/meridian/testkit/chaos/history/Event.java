@@ -93,6 +93,37 @@ public sealed interface Event {
         return digest;
     }
 
+    /// What became of an offer. What a bank heard is a status and its code, or empty if the payee was never shown it.
+    ///
+    /// @param endedMicros when its payer heard that
+    /// @param ignored whether the payee's system answers no offer of this id
+    /// @param leased whether an acceptance may end before its offer, as it does before version 4 of the rules
+    record Offer(
+            long atMicros,
+            long sentMicros,
+            long endedMicros,
+            int payer,
+            int payee,
+            UUID id,
+            List<String> verdicts,
+            boolean ignored,
+            boolean paidByAnother,
+            boolean leased,
+            String payerHeard,
+            String payeeHeard)
+            implements Event {}
+
+    /// A return of this bank's ended in `DS02`.
+    record CancelledReturn(long atMicros, long sentMicros, int bank, UUID original) implements Event {}
+
+    /// A message that its sender need not resend, and whether the receiver's system has taken it by the end.
+    record Letter(long atMicros, long sentMicros, String name, boolean taken) implements Event {}
+
+    /// A process was harmed in this period, or an operator changed something.
+    ///
+    /// @param banks those whose gateway it is
+    record Harm(long atMicros, long fromMicros, List<Integer> banks, boolean losesDisk) implements Event {}
+
     /// Something whose right answer was known beforehand.
     record Expectation(long atMicros, Promise promise, String what, String expected, String actual) implements Event {}
 

@@ -19,5 +19,5 @@ public record Header(
         List<List<String>> gateways,
         String currency,
         int decimals) {
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 }

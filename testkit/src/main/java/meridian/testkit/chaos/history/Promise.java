@@ -15,6 +15,8 @@ public enum Promise {
     CERTIFICATE_NAMED("An outcome names its certificate, of the kind that was asked for"),
     STATUS_TRUE("A pacs.002 describes the transaction that was sent"),
     BANKS_AGREE("Both banks hear one outcome of a message, which credits once"),
+    ACCEPTED_IS_PAID("An offer with no fault on its path does not run out"),
+    MESSAGE_ARRIVES("A message comes until it is acknowledged"),
     WITHIN_ORIGINAL("The returns of a payment never add up to more than it"),
     REFUSES_WITHOUT_QUORUM("Without a quorum, writes are refused"),
     SERVICE_RESUMES("Service is back within 10 s of a quorum's return"),

@@ -32,6 +32,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// @param patience how long a write is waited for, before its connection is closed
 record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry> chosen, Duration patience) {
     private static final String WAIT = "timeout_ms=3000";
+    private static final String RELOAD = "/v1/directory/reload";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final int HASTY_ONE_IN = 16;
     private static final int MAX_HASTY_MILLIS = 100;
@@ -69,6 +70,20 @@ record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry>
                 .orElse(none(Status.FAILED));
     }
 
+    /// Makes a call that waits for long, and leaves at once.
+    void hangUpOn(String path) {
+        var _ = http.probe(chosen.get(), path + "?timeout_ms=10000", Duration.ofMillis(MAX_HASTY_MILLIS))
+                .join();
+    }
+
+    /// At each gateway that answers soon.
+    void reloadDirectory() throws InterruptedException {
+        for (Entry gateway : gateways.all()) {
+            var _ = new Api(cluster, http, gateways, () -> gateway, Duration.ofSeconds(1))
+                    .post(Scope.OPERATE, RELOAD, "");
+        }
+    }
+
     Reply post(String path, String body) throws InterruptedException {
         return post(Scope.PAY, path, body);
     }
@@ -82,8 +97,8 @@ record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry>
     /// The request's own timeout ends with the headers, and a host can lose power in the middle of a body.
     private Reply post(Scope scope, String path, String body) throws InterruptedException {
         Entry gateway = BankTokens.forScope(cluster, chosen.get(), scope);
-        var request = ClusterHttp.request(gateway, path + (path.contains("?") ? "&" : "?") + WAIT, PATIENCE)
-                .POST(BodyPublishers.ofString(body));
+        String wait = path.equals(RELOAD) ? "" : (path.contains("?") ? "&" : "?") + WAIT;
+        var request = ClusterHttp.request(gateway, path + wait, PATIENCE).POST(BodyPublishers.ofString(body));
         var exchange = new FutureTask<>(() -> http.exchange(gateway, request));
         Thread.startVirtualThread(exchange);
         try {
@@ -96,6 +111,7 @@ record Api(Cluster cluster, ClusterHttp http, Gateways gateways, Supplier<Entry>
                     none(lost.getCause() instanceof HttpTimeoutException ? Status.TIMED_OUT : Status.FAILED);
                 // It did nothing, and says nothing of an earlier attempt.
                 case ClusterHttp.Overloaded _ -> none(Status.UNKNOWN);
+                case ClusterHttp.Pending pending when path.equals("/v1/messages") -> reply(202, pending.body());
                 case CommandFailure _ -> none(Status.FAILED);
                 case null, default -> throw new IllegalStateException(e);
             };

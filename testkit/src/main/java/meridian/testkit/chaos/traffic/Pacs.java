@@ -61,8 +61,22 @@ final class Pacs {
     }
 
     static String party(String role, String account) {
-        return "<" + role + "Acct><Id><Othr><Id>" + account + "</Id></Othr></Id></" + role + "Acct><" + role
-                + "Agt><FinInstnId><ClrSysMmbId><MmbId>" + Spellings.bankOf(account)
-                + "</MmbId></ClrSysMmbId></FinInstnId></" + role + "Agt>";
+        return "<" + role + "Acct><Id><Othr><Id>" + account + "</Id></Othr></Id></" + role + "Acct>"
+                + agent(role + "Agt", Spellings.bankOf(account));
+    }
+
+    static String agent(String role, String bank) {
+        return "<" + role + "><FinInstnId><ClrSysMmbId><MmbId>" + bank + "</MmbId></ClrSysMmbId></FinInstnId></" + role
+                + ">";
+    }
+
+    /// Of the first transaction, with any code. A call that failed counts as `PDNG`.
+    static String statusIn(Api.Reply reply) {
+        return reply.code() == 200 ? statusIn(reply.text()) : "PDNG";
+    }
+
+    static String statusIn(String report) {
+        String status = text(report, "TxSts");
+        return status.equals("PDNG") ? status : status + text(report, "Cd");
     }
 }

@@ -7,6 +7,9 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import meridian.cli.csv.Spellings;
+import meridian.gateway.iso.Pacs002;
+import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.traffic.Api.Reply;
 import meridian.testkit.chaos.traffic.Script.Account;
@@ -21,11 +24,13 @@ final class Refunds {
 
     private final SplittableRandom dice;
     private final Script script;
+    private final Inbox payers;
     private final Account payer;
     private final Account payee;
 
     /// The first bank pays the second.
-    Refunds(List<Teller> tellers, SplittableRandom dice) {
+    Refunds(List<Teller> tellers, Inbox payers, SplittableRandom dice) {
+        this.payers = payers;
         this.dice = dice;
         script = new Script(tellers, dice);
         payer = script.freshAccountAt(tellers.get(0));
@@ -48,12 +53,13 @@ final class Refunds {
     private void payAndReturn(UUID id) throws InterruptedException {
         String payment = Pacs.envelope("refunded", 1, Remittances.transaction(id, payer, payee, AMOUNT));
         expect("the payment " + id, "ACSC", settle("/v1/pacs.008", payment));
+        long sentMicros = payee.teller().recorder().nowMicros();
         var resends = new Resends();
         var sending = new ArrayList<FutureTask<String>>();
         for (int i = 0; i < 6; i++) {
             SplittableRandom own = dice.split();
             int part = i % 3;
-            sending.add(new FutureTask<>(() -> giveBack(id, part, own, resends)));
+            sending.add(new FutureTask<>(() -> giveBack(id, part, own, resends, sentMicros)));
             Thread.startVirtualThread(sending.getLast());
         }
         try {
@@ -91,13 +97,24 @@ final class Refunds {
                         payee.teller().amount(PART));
     }
 
-    private String giveBack(UUID original, int part, SplittableRandom own, Resends resends)
+    private String giveBack(UUID original, int part, SplittableRandom own, Resends resends, long sentMicros)
             throws InterruptedException {
         return untilFinal(() -> {
             Api way = payee.teller().api().attempt(own);
             long sentNanos = System.nanoTime();
             Reply reply = way.post("/v1/messages", pacs004(original, part, own));
             resends.add(part, way.chosen().get().name(), sentNanos, System.nanoTime(), reply);
+            String status = Pacs.statusIn(reply);
+            if (status.equals("ACSC"))
+                payers.owe(
+                        "pacs.004",
+                        Spellings.bankOf(payee.name()) + " " + Pacs002.idIn(Elements.text(reply.text(), "StsId")),
+                        sentMicros);
+            if (status.equals("RJCTDS02"))
+                payee.teller()
+                        .recorder()
+                        .add(at -> new Event.CancelledReturn(
+                                at, sentMicros, payee.teller().bank(), original));
             return reply;
         });
     }
@@ -106,16 +123,15 @@ final class Refunds {
         return untilFinal(() -> payer.teller().api().attempt(dice).post(path, message));
     }
 
-    private interface Attempt {
+    interface Attempt {
         Reply make() throws InterruptedException;
     }
 
     /// Returns the final status, and any code.
-    private static String untilFinal(Attempt attempt) throws InterruptedException {
+    static String untilFinal(Attempt attempt) throws InterruptedException {
         while (true) {
-            Reply reply = attempt.make();
-            String status = reply.code() == 200 ? Elements.text(reply.text(), "TxSts") : "PDNG";
-            if (!status.equals("PDNG")) return status + Elements.text(reply.text(), "Cd");
+            String status = Pacs.statusIn(attempt.make());
+            if (!status.equals("PDNG")) return status;
             Thread.sleep(RETRY_PAUSE);
         }
     }

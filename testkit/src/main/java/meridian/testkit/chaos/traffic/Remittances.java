@@ -1,7 +1,6 @@
 package meridian.testkit.chaos.traffic;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -10,10 +9,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import meridian.cli.csv.Spellings;
 import meridian.testkit.chaos.history.Promise;
 import meridian.testkit.chaos.history.Recorder;
-import meridian.testkit.chaos.traffic.Api.Reply;
 import meridian.testkit.chaos.traffic.Script.Account;
 
 /// Payments by message between fresh accounts, each of which two banks offer to a third at once. Each payer's status is
@@ -66,19 +63,19 @@ final class Remittances {
     }
 
     private void offer(UUID id, int[] paid) throws InterruptedException {
-        var sending = new ArrayList<FutureTask<String>>();
+        var sending = new ArrayList<FutureTask<SentOffer>>();
         for (Account payer : payers) {
             SplittableRandom own = dice.split();
-            sending.add(new FutureTask<>(() -> send(payer, id, own)));
+            sending.add(
+                    new FutureTask<>(() -> SentOffer.of(payer.teller(), id, transaction(id, payer, payee, 1), own)));
             Thread.startVirtualThread(sending.getLast());
         }
         try {
             int credits = 0;
             for (int i = 0; i < paid.length; i++) {
-                String status = sending.get(i).get();
-                String bank = Spellings.bankOf(payers.get(i).name());
-                expect("the payee's status of " + bank + " " + id, status, inbox.outcomeOf(bank, id));
-                if (!status.equals("ACSC")) continue;
+                SentOffer sent = sending.get(i).get();
+                sent.recordWith(inbox, sending.get(paid.length - 1 - i).get().isPaid());
+                if (!sent.isPaid()) continue;
                 paid[i]++;
                 expect("the banks that paid " + id, "1", String.valueOf(++credits));
             }
@@ -88,19 +85,6 @@ final class Remittances {
             throw new IllegalStateException(e);
         } finally {
             sending.forEach(each -> each.cancel(true));
-        }
-    }
-
-    /// Returns the final status.
-    private String send(Account payer, UUID id, SplittableRandom own) throws InterruptedException {
-        Teller teller = payer.teller();
-        String message = Pacs.envelope("offer", 1, transaction(id, payer, payee, 1))
-                .replace("</MsgId>", "</MsgId><CreDtTm>" + Instant.now() + "</CreDtTm>");
-        while (true) {
-            Reply reply = teller.api().attempt(own).post("/v1/messages", message);
-            String status = reply.code() == 200 ? Elements.text(reply.text(), "TxSts") : "PDNG";
-            if (!status.equals("PDNG")) return status;
-            Thread.sleep(RETRY_PAUSE);
         }
     }
 

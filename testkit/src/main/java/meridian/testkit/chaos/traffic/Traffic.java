@@ -1,5 +1,6 @@
 package meridian.testkit.chaos.traffic;
 
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,18 +70,32 @@ public final class Traffic {
     }
 
     private static void startRemittances(List<Teller> tellers, Crew crew, SplittableRandom fresh) {
-        var inbox = new Inbox(tellers.getLast());
+        var inbox = new Inbox(tellers.getLast(), crew);
+        var refunded = new Inbox(tellers.getFirst(), crew);
         var tally = new Remittances.Tally();
         crew.start(() -> tally.expectSomePaid(crew, inbox.teller().recorder()));
         for (int i = 0; i < SCRIPTS; i++) {
             SplittableRandom forPayee = fresh.split();
             SplittableRandom forPayers = fresh.split();
-            crew.repeat(Duration.ofMillis(200), () -> inbox.serve(crew, forPayee));
+            crew.repeat(Duration.ofMillis(200), () -> inbox.serve(forPayee));
             crew.repeat(Duration.ofMillis(200), () -> new Remittances(tellers, inbox, tally, forPayers).play(crew));
         }
         for (int i = 0; i < SCRIPTS; i++) {
             SplittableRandom own = fresh.split();
-            crew.repeat(Duration.ofMillis(200), () -> new Refunds(tellers, own).play(crew));
+            crew.repeat(Duration.ofMillis(200), () -> new Refunds(tellers, refunded, own).play(crew));
         }
+        SplittableRandom forRefunded = fresh.split();
+        crew.repeat(Duration.ofMillis(200), () -> refunded.serve(forRefunded));
+        for (Inbox each : List.of(inbox, refunded)) {
+            SplittableRandom own = fresh.split();
+            crew.start(() -> each.settle(own));
+            crew.repeat(Duration.ofSeconds(5), each::leaveDeadPoll);
+        }
+        crew.repeat(Duration.ofSeconds(1), new Recalls(tellers.get(1), refunded, fresh.split())::sendNext);
+        if (tellers.size() < 4) return;
+        Teller any = tellers.getFirst();
+        boolean ownsDirectory = any.plan().header().injectsFaults() && !Files.exists(Meddling.directoryOf(any));
+        SplittableRandom forMeddling = fresh.split();
+        crew.repeat(Duration.ofMillis(200), () -> new Meddling(tellers, inbox, ownsDirectory, forMeddling).play(crew));
     }
 }

@@ -54,6 +54,9 @@ public final class Checker implements Consumer<Posting> {
                 .toList());
         for (Transcript.Revision revision : transcript.revisions())
             findings.add(() -> "the early answer " + revision.early() + " ended as " + revision.later());
+        if (transcript.unconfirmed() > 0)
+            findings.add(
+                    () -> "no gateway gave the COMMIT certificate of " + transcript.unconfirmed() + " early answers");
     }
 
     /// For a run of messages, any of which may be cancelled or declined by its deadline.

@@ -2,6 +2,7 @@ package meridian.testkit.load.drive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import meridian.cli.Progress;
 import meridian.client.Answer;
 import meridian.protocol.operation.Outcome;
@@ -27,6 +29,9 @@ public final class Confirmation {
     /// Within what one gateway queues, even if all are its own.
     private static final int REQUESTS_AT_ONCE = 32;
 
+    /// For gateways that still work off an overload.
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
     private record Request(int bank, List<Answers> early, CompletableFuture<List<Answer>> coming) {}
 
     private final Traffic traffic;
@@ -38,16 +43,18 @@ public final class Confirmation {
     private final BitSet givenUp = new BitSet();
     private final List<Revision> revisions = new ArrayList<>();
     private final Progress progress = new Progress();
+    private final Duration patience;
     private long unconfirmed;
 
-    private Confirmation(Traffic traffic, Map<Integer, Door> doors) {
+    private Confirmation(Traffic traffic, Map<Integer, Door> doors, Duration patience) {
+        this.patience = patience;
         this.traffic = traffic;
         this.doors = doors;
     }
 
-    /// The transcript with what the final answers changed. A bank whose gateway does not give them is left at that.
-    public static Transcript of(Transcript run, Traffic traffic, Map<Integer, Door> doors) {
-        var all = new Confirmation(traffic, doors);
+    /// The transcript with what the final answers changed. A bank is given up once it has given none for so long.
+    public static Transcript of(Transcript run, Traffic traffic, Map<Integer, Door> doors, Duration patience) {
+        var all = new Confirmation(traffic, doors, patience);
         run.answers().forEach(all::gather);
         all.gathering.forEach(all::ask);
         while (!all.underWay.isEmpty()) all.takeOldest();
@@ -80,24 +87,42 @@ public final class Confirmation {
 
     private void ask(int bank, List<Answers> early) {
         if (underWay.size() == REQUESTS_AT_ONCE) takeOldest();
+        underWay.add(send(bank, early));
+    }
+
+    private Request send(int bank, List<Answers> early) {
         var request = new Request(bank, early, new CompletableFuture<>());
-        underWay.add(request);
         List<Integer> sequences = early.stream().map(Answers::firstSequence).toList();
         if (givenUp.get(bank)) request.coming.complete(List.of());
         else requireNonNull(doors.get(bank)).confirm(traffic, sequences, request.coming::complete);
+        return request;
     }
 
     private void takeOldest() {
         Request request = underWay.remove();
-        List<Answer> got = request.coming.join();
-        for (int i = 0; i < request.early.size(); i++) {
-            if (i < got.size() && !got.get(i).status().isOpen()) {
-                compare(request.early.get(i), got.get(i));
-            } else {
-                givenUp.set(request.bank);
-                unconfirmed++;
-            }
+        List<Answers> open = openIn(request);
+        long answeredNanos = System.nanoTime();
+        while (!open.isEmpty()
+                && !givenUp.get(request.bank)
+                && System.nanoTime() - answeredNanos < patience.toNanos()) {
+            LockSupport.parkNanos(PAUSE.toNanos());
+            List<Answers> left = openIn(send(request.bank, open));
+            if (left.size() < open.size()) answeredNanos = System.nanoTime();
+            open = left;
         }
+        if (!open.isEmpty()) givenUp.set(request.bank);
+        unconfirmed += open.size();
+    }
+
+    /// Compares those that have their final answers, and gives the others.
+    private List<Answers> openIn(Request request) {
+        List<Answer> got = request.coming.join();
+        var open = new ArrayList<Answers>();
+        for (int i = 0; i < request.early.size(); i++) {
+            if (i < got.size() && !got.get(i).status().isOpen()) compare(request.early.get(i), got.get(i));
+            else open.add(request.early.get(i));
+        }
+        return open;
     }
 
     private void compare(Answers early, Answer answer) {

@@ -85,7 +85,15 @@ final class HttpDoor implements Door {
     @Override
     public void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener) {
         var transfers = sequences.stream().map(sequence -> new HttpGateway.Transfers(traffic, sequence, 1));
-        current().pay(transfers.toList(), Await.COMMIT, listener);
+        HttpGateway asked = current();
+        asked.pay(transfers.toList(), Await.COMMIT, answers -> {
+            if (answers.stream().noneMatch(HttpDoor::showsService)) leave(asked);
+            listener.accept(answers);
+        });
+    }
+
+    private synchronized void leave(HttpGateway failed) {
+        if (current().equals(failed)) moveTo((current + 1) % gateways.size());
     }
 
     @Override

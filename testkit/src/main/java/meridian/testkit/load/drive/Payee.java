@@ -135,6 +135,8 @@ final class Payee {
             }
         }
         open.keySet().forEach(id -> wrong.add("the payee has no outcome of " + id));
+        // Payments that the run has given up may still end, so the feed must be newer than what it is held against.
+        Map<UUID, Outcome> heard = Map.copyOf(ended);
         var credited = new HashSet<UUID>();
         long debited = 0;
         for (long from = startHeight + 1, last = Long.MAX_VALUE; from <= last; ) {
@@ -149,10 +151,10 @@ final class Payee {
                 int sequence = traffic.sequenceOf(payer, id.getMostSignificantBits(), id.getLeastSignificantBits());
                 if (!entry.payee() && sequence >= 0 && debits.answered.get(bank).get(sequence))
                     debited += digestOf(sequence, entry.height(), entry.index());
-                if (entry.payee() && ended.containsKey(id)) credited.add(id);
+                if (entry.payee() && heard.containsKey(id)) credited.add(id);
                 if (!entry.payee() || sequence < 0) continue;
                 int terms = termsOf(spellings.format(entry.account()), spellings.format(entry.amount()));
-                if (!new Outcome(entry.height(), entry.index(), terms).equals(ended.get(id)))
+                if (!hasHeardOrAwaits(id, new Outcome(entry.height(), entry.index(), terms)))
                     wrong.add("the payee did not hear that " + id + " was paid at height " + entry.height());
                 if (unasked.contains(id)) wrong.add(id + " was paid, and the payee had never accepted it");
             }
@@ -161,12 +163,16 @@ final class Payee {
         }
         if (debited != debits.digests.get(bank))
             wrong.add("the feed of " + spellings.banks().get(bank) + " has other debits than it was told of");
-        ended.forEach((id, outcome) -> {
+        heard.forEach((id, outcome) -> {
             boolean isOfThisRun = outcome.height > startHeight || !unasked.contains(id);
             if (!outcome.equals(UNPAID) && isOfThisRun && !credited.contains(id))
                 wrong.add("the payee heard ACSC of " + id + ", which its feed lacks");
         });
         return List.copyOf(wrong);
+    }
+
+    private synchronized boolean hasHeardOrAwaits(UUID id, Outcome outcome) {
+        return open.containsKey(id) || outcome.equals(ended.get(id));
     }
 
     private @Nullable Feed feedFrom(long height) {

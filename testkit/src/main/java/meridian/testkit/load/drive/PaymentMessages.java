@@ -8,6 +8,7 @@ import java.util.UUID;
 import meridian.cli.csv.Spellings;
 import meridian.client.Answer;
 import meridian.client.Basis;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.protocol.operation.AccountId;
 import meridian.testkit.load.traffic.TransferFields;
@@ -77,6 +78,7 @@ record PaymentMessages(Spellings spellings, int bank) {
         String reason = field(entry, "<AddtlInf>");
         String said = field(entry, "<TxSts>");
         String position = field(entry, "<ClrSysRef>");
+        if (reason.equals("too_many_offers")) return Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED);
         if (position.isEmpty())
             return Answer.uncertified(said.equals("PDNG") ? Status.PENDING : Status.CONFLICT, reason);
         Status status =
