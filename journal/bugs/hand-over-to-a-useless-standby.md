@@ -14,7 +14,7 @@ quorum, or a quorum is in touch with the newcomer. Only what a node says against
 
 **What we did not choose.** Holding a hand-over back whenever the members that keep up have no vote to spare. Liars could lag on purpose, and keep a suspended bank seated.
 
-**What is left.** The rules still accept such a swap from a liar. With f members down that is one fault too many.
+**What is left.** The rules still accept such a swap from a liar. With f members down that is one fault too many. A swap for slowness does not check the links. It waits while any member is complained of as not voting, so only a member that failed in the last seconds is overlooked.
 
 **Cost.** A hand-over takes one more round of 300 ms. Replacing a dead member or a cheat takes no longer.
 

@@ -39,3 +39,5 @@ Its reads waited, since they need a quorum's answers.
 **Cost.** An order now waits where it used to go through at a risk, such as growth from seven to ten with two members down. While it is open, each member and standby makes up to three more syncs a second.
 
 **Test.** `ShrinkingTest`, `ResizeTest` and `ReseatTest`. Four of their cases were expected to fail before. The plot `resize` draws lasting faults and liars, and heals nothing until the ledger has gone on.
+Its first 600 seeds pass. In 513 the size changed under the faults, and 107 ended with a ceremony. Without the trial of disks seed 14 fails, and without the check of links seed 54.
+The first 100 do not miss the room for liars, so that has a case of its own in `ResizeTest`.
