@@ -190,7 +190,14 @@ public final class Follower implements Part {
     /// Gives `taker` a certified state of at least `minHeight`, which it must close, or null if there is none in
     /// time. It is called on one of the node's loops.
     public void freeze(long minHeight, Duration timeout, Consumer<@Nullable Snapshot> taker) {
-        execute(() -> pipeline.reads().add(new FreezeRead(minHeight, taker), timeout));
+        long dueNanos = loop().nanoTime() + timeout.toNanos();
+        // A read lets go of its state if the certificate is late, as in a change of view.
+        var read = new FreezeRead(minHeight, snapshot -> {
+            Duration left = Duration.ofNanos(dueNanos - loop().nanoTime());
+            if (snapshot == null && left.isPositive()) freeze(minHeight, left, taker);
+            else taker.accept(snapshot);
+        });
+        execute(() -> pipeline.reads().add(read, timeout));
     }
 
     /// Gives a rehearsal the roster after the last block that it has executed, on the execution loop.
