@@ -21,6 +21,7 @@ public final class ImpatientCallers {
     private final Consortium consortium;
     private final Dice dice;
     private final List<Caller> callers = new ArrayList<>();
+    private final List<Answer> loneOutcomes = new ArrayList<>();
     private boolean stopped;
 
     public ImpatientCallers(Consortium consortium, Dice dice) {
@@ -52,11 +53,17 @@ public final class ImpatientCallers {
                 .toList();
     }
 
+    /// The outcomes that calls got before any other attempt at their transfer had reached a gateway.
+    public List<Answer> loneOutcomes() {
+        return List.copyOf(loneOutcomes);
+    }
+
     private final class Caller {
         final SimBank bank;
         final Operation transfer;
         final Attempts attempts = new Attempts();
         int made;
+        int arrived;
 
         Caller(SimBank bank) {
             this.bank = bank;
@@ -72,6 +79,7 @@ public final class ImpatientCallers {
             Await await = (transfer.id().hashCode() + made) % 3 == 0 ? Await.COMMIT : Await.DEFAULT;
             Duration timeout = dice.millis(1, 3000);
             consortium.after(dice.chance(SLOW_CONNECTIONS) ? dice.millis(100, 4000) : Duration.ZERO, () -> {
+                arrived++;
                 var _ = gateway.submit(transfer, null, await, timeout)
                         .thenAccept(answer -> consortium.after(Duration.ZERO, () -> answered(answer)));
             });
@@ -79,6 +87,7 @@ public final class ImpatientCallers {
         }
 
         void answered(Answer answer) {
+            if (arrived == 1 && answer.status().isCertified()) loneOutcomes.add(answer);
             if (attempts.answered(answer).status().isTurnedAway())
                 consortium.checker().banks().gaveUp(bank.index(), transfer.id());
         }

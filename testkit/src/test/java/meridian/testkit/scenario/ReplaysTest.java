@@ -18,10 +18,13 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.vote.Commit;
 import meridian.testkit.invariant.Placement;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.ImpatientCallers;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// `replayed` is false only for the call whose own attempt was certified.
 class ReplaysTest {
@@ -97,6 +100,22 @@ class ReplaysTest {
         assertTrue(requireNonNull(await(spare.lookup(late.id(), 0)).answer()).replayed());
         consortium.runFor(ofSeconds(5));
         assertEquals(GatewayState.SPARE, spare.core().status().state());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void withNoFaultEveryCallThatPaidAloneAndGetsItsOutcomeIsNew(long seed) {
+        Consortium calm = Simulation.withSeed(seed).cores(4).start();
+        var _ = calm.bank(0).addSpare();
+        calm.runFor(ofSeconds(2));
+        var callers = new ImpatientCallers(calm, calm.newDice()).start(calm.bank(0), 100);
+        calm.runFor(ofSeconds(3));
+        callers.stop();
+        calm.runFor(ofSeconds(10));
+
+        List<Answer> outcomes = callers.loneOutcomes();
+        assertTrue(outcomes.size() > 100, outcomes.size() + " calls were alone");
+        assertEquals(List.of(), outcomes.stream().filter(Answer::replayed).toList());
     }
 
     private Placement placeOf(Operation paid) {

@@ -47,17 +47,29 @@ class SheddingTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anArrayLosesWholeGroupsAtItsEnd(boolean atTheSpare) {
-        List<Payment> first = overload(atTheSpare, A_CORE_FOR_EACH_THREAD);
+        assertTrue(keptOfAnOverload(atTheSpare, A_CORE_FOR_EACH_THREAD) < COUNT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onOneCoreItLosesWholeGroupsOrNothingAndTheRestIsPaid(boolean atTheSpare) {
+        var _ = keptOfAnOverload(atTheSpare, 1);
+    }
+
+    /// Requires that only whole groups at the end are turned away, that exactly the others pay, and a resend the rest.
+    private int keptOfAnOverload(boolean atTheSpare, int cores) {
+        List<Payment> first = overload(atTheSpare, cores);
         consortium.within(ofSeconds(6)).await("every answer", first.getLast()::isAnswered);
         int kept = (int)
                 first.stream().takeWhile(each -> !each.status().isTurnedAway()).count();
-        assertTrue(kept < COUNT && kept % GROUP == 0, kept + " were kept");
+        assertEquals(0, kept % GROUP, kept + " were kept");
         assertTrue(first.stream().skip(kept).allMatch(each -> each.status().isTurnedAway()));
 
         limitMembers(1, Costs.REAL);
         consortium.runFor(ofSeconds(5));
         assertEquals(before + kept, bank.account(1).certifiedBalance());
         requireAResendToPayTheRest();
+        return kept;
     }
 
     @ParameterizedTest
