@@ -73,6 +73,10 @@ class FailedBankTest {
             Files.delete(second);
             Files.delete(third);
             ledger.start(GATEWAY);
+            SmallLedger.await(
+                    "B02 serves",
+                    () -> ledger.call(GATEWAY, null, "/health/B02", null).status() == 200);
+
             String neighbours = transfer(randomUUID(), "B02-1", "B01-1", "1.00");
             assertEquals("applied", pay(ledger, "B02", neighbours).field("status"));
             for (var refusal : List.of(pay(ledger, "B01", paid), ledger.call(GATEWAY, null, "/health/B01", null))) {

@@ -22,6 +22,7 @@ class HorizonApiTest {
             Files.writeString(
                     settings, Files.readString(settings).replaceFirst("\"B01\",", "$0 \"id_horizon_days\": 2,"));
             ledger.start(SmallLedger.GATEWAY);
+            ledger.awaitServing(SmallLedger.GATEWAY);
             UUID old = StampedIds.at(Instant.now().minus(Duration.ofHours(49)));
             UUID recent = StampedIds.at(Instant.now().minus(Duration.ofHours(47)));
 

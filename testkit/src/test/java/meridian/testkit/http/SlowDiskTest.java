@@ -5,7 +5,6 @@ import static meridian.testkit.http.SmallLedger.WATCHER;
 import static meridian.testkit.http.SmallLedger.await;
 import static meridian.testkit.live.LiveCluster.transfer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,8 +54,11 @@ class SlowDiskTest {
                                 > 3 * 120;
             });
         }
-        assertTrue(
-                ledger.asOperator("core-1", "/metrics").text().contains("meridian_member_slow{member=\"core-2\"} 1"));
+        await(
+                "the metric tells",
+                () -> ledger.asOperator("core-1", "/metrics")
+                        .text()
+                        .contains("meridian_member_slow{member=\"core-2\"} 1"));
     }
 
     @Test
@@ -73,8 +75,10 @@ class SlowDiskTest {
                             .asString("")
                             .endsWith("missing: core-2 (disk hung), core-3 (disk hung)"));
         }
+        await(
+                "core-2 blames its disk",
+                () -> statusOf("core-2").at("/stalled/reason").asString("").equals("disk_hung"));
         JsonNode own = statusOf("core-2");
-        assertEquals("disk_hung", own.path("stalled").path("reason").asString(), own::toString);
         assertEquals("[\"B02\"]", own.path("stalled").path("call").toString());
         assertEquals("disk_hung", own.path("alarms").path(0).path("code").asString());
     }

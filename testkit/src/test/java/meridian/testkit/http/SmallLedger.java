@@ -46,7 +46,9 @@ import meridian.replica.signing.SigningRecord;
 import meridian.server.http.HttpSettings;
 import meridian.server.http.Token;
 import meridian.server.process.Resources;
+import meridian.testkit.PatientReads;
 import meridian.testkit.TestPorts;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -194,7 +196,7 @@ final class SmallLedger implements AutoCloseable {
         ObjectNode settings =
                 Json.parse(Files.readAllBytes(settingsOf(GATEWAY))).asObject();
         change.accept(settings);
-        Files.write(settingsOf(GATEWAY), Json.toBytes(settings));
+        DurableFiles.replace(settingsOf(GATEWAY), Json.toBytes(settings));
     }
 
     String url(String process) {
@@ -241,7 +243,7 @@ final class SmallLedger implements AutoCloseable {
 
     /// Calls the gateway with a bank's token: `B01` for payments, or one such as `B01/operate`. A body makes it a POST.
     Answer asBank(String bank, String path, @Nullable String body) throws Exception {
-        return call(GATEWAY, tokens.getOrDefault(bank, bank), path, body);
+        return call(GATEWAY, tokens.getOrDefault(bank, bank), body == null ? PatientReads.of(path) : path, body);
     }
 
     Answer asOperator(String node, String path) throws Exception {

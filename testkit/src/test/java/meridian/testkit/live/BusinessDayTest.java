@@ -203,7 +203,9 @@ class BusinessDayTest {
 
     private void assertFundingIsLogged() throws Exception {
         var files = Cluster.open(dir.resolve("cluster"));
-        String log = Files.readString(files.logOf(files.node("core-7")));
+        Path file = files.logOf(files.node("core-7"));
+        eventually("the redemption is logged", () -> Files.readString(file).contains("was redeemed"));
+        String log = Files.readString(file);
         assertTrue(log.contains("funding: 500.00 was issued to " + CUSTOMER + " under the reference 0102"), log);
         assertTrue(log.contains("funding: 50.00 was redeemed from " + SHOP), log);
     }

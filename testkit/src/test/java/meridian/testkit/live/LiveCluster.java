@@ -22,6 +22,7 @@ import meridian.cli.cluster.Processes;
 import meridian.gateway.access.Scope;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.Kind;
+import meridian.testkit.PatientReads;
 import meridian.testkit.TestPorts;
 import meridian.testkit.live.Launcher.Result;
 import tools.jackson.databind.JsonNode;
@@ -119,7 +120,7 @@ public final class LiveCluster implements AutoCloseable {
     }
 
     public Reply get(String bank, String path) throws IOException, InterruptedException {
-        return send(request(bank, path));
+        return send(request(bank, PatientReads.of(path)));
     }
 
     String metricsOf(String process) throws IOException, InterruptedException {
@@ -148,10 +149,16 @@ public final class LiveCluster implements AutoCloseable {
         }
     }
 
+    /// Returns once no process holds a port or writes to the folder.
     @Override
     public void close() {
         http.shutdownNow();
         var processes = new Processes(cluster);
         cluster.processes().forEach(process -> processes.find(process).ifPresent(ProcessHandle::destroyForcibly));
+        try {
+            for (var process : cluster.processes()) processes.kill(process);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 }

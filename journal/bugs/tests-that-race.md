@@ -1,0 +1,15 @@
+# Tests that could fail now and then
+
+**Found by** a model-run reading of the tests that use real threads or processes. None of these was seen to fail.
+
+| Race | Fix |
+|---|---|
+| Balances, receipts and holds were read with the default timeout of 2 s | The tests' clients give such reads 30 s |
+| A cluster was closed once its processes had been sent SIGKILL. The next test could meet their ports, or the removal of the folder their writes | Closing waits until they are gone |
+| A running gateway could read its settings while a test was writing them | The file is replaced in one step |
+| `HorizonApiTest` and `FailedBankTest` called a gateway that had only just started | They wait until it serves |
+| `SlowDiskTest` read one node's metric and status after waiting for another's | It waits for each |
+| `BusinessDayTest` read a log that is written through a queue | It waits for the line |
+| `export balances` gave up early | [In the product](export-gives-up-early.md) |
+
+To find more [stale counts](test-read-a-stale-count.md), the 207 tests over HTTP ran once on a build that publishes a gateway's status 300 ms late. One failed, in `FailedBankTest`. That build lets an old status overwrite `stopped`, which the real one cannot.
