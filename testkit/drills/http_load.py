@@ -26,6 +26,7 @@ TICK_S = 0.02
 MAX_CONNECTIONS = 1500
 LOOKUPS_AT_ONCE = 16
 PATIENCE_S = 30
+EXPORTED_ID = re.compile(rb"-(\w{4})-4000-8000-(\w{12}),")
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -52,6 +53,10 @@ class Call(NamedTuple):
     refused: int = 0
     found: int = 0
     is_lookup: bool = False
+    tag: bytes = b""
+    """The last group of each of its ids. Their second group tells them apart."""
+    turned_away: tuple[bytes, ...] = ()
+    """That second group of each refused id, unless all were refused."""
 
 
 class Bank:
@@ -99,12 +104,16 @@ class Bank:
 
     async def pay(self, count: int, due: float, lookups: int) -> None:
         first = random.randrange(TEMPLATES - count)
-        body = b"[%s]" % b",".join(self.templates[first:first + count]).replace(b"@", b"%012x" % random.getrandbits(48))
+        tag = b"%012x" % random.getrandbits(48)
+        body = b"[%s]" % b",".join(self.templates[first:first + count]).replace(b"@", tag)
         head = b"POST /v1/transfers%sContent-Length: %d\r\n\r\n" % (self.headers, len(body))
         status, text = (await self.exchange(head + body, 1) or [(0, b"")])[0]
         applied = text.count(b'"applied"')
-        refused = count if status == 429 else 0 if applied == count else len(re.findall(rb'"(refused|unknown)"', text))
-        self.calls.append(Call(self.name, due, self.now(), count, applied, refused))
+        statuses = [] if status == 429 or applied == count else re.findall(rb'"status": ?"(\w+)"', text)
+        turned_away = tuple(b"%04x" % i for i, each in enumerate(statuses, first) if each in (b"refused", b"unknown"))
+        refused = count if status == 429 else len(turned_away)
+        self.calls.append(Call(self.name, due, self.now(), count, applied, refused, tag=tag,
+                               turned_away=turned_away if refused < count else ()))
         if lookups and applied:
             paid = re.findall(rb'"id":"([^"]+)"', body) * lookups
             ids = [each if i % 3 else each[:-12] + b"0" * 12 for i, each in enumerate(paid)]
@@ -157,7 +166,7 @@ class HttpLoad:
         return calls
 
     def wrong_banks(self) -> list[str]:
-        """Those that lost less than applied, or some of what was refused."""
+        """Those whose books or ids on the ledger lack some of what applied, or hold some of what was refused."""
         name = max(self.cluster.nodes, key=lambda node: (self.cluster.status(node) or {}).get("height", 0))
         export = subprocess.check_output(self.cluster.command("export", "balances", "--node", name), text=True)
         moved: Counter[str] = Counter()
@@ -169,7 +178,23 @@ class HttpLoad:
         for call in payments(self.calls):
             least[call.bank] += call.applied
             most[call.bank] += call.size - call.refused
-        return [bank for bank in self.gateways if not least[bank] <= moved[bank] <= most[bank]]
+        misled = self._banks_with_wrong_ids(name)
+        return [bank for bank in self.gateways if bank in misled or not least[bank] <= moved[bank] <= most[bank]]
+
+    def _banks_with_wrong_ids(self, node: str) -> set[str]:
+        refused = {(each, call.tag) for call in self.calls for each in call.turned_away}
+        used: Counter[bytes] = Counter()
+        spoilt: set[bytes] = set()
+        command = self.cluster.command("export", "transfers", "--from", 1, "--node", node)
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as export:
+            while export.stdout and (rows := export.stdout.readlines(1 << 24)):
+                ids = EXPORTED_ID.findall(b"".join(rows))
+                used.update(tag for _, tag in ids)
+                spoilt.update(tag for _, tag in refused.intersection(ids))
+        if export.returncode:
+            raise subprocess.CalledProcessError(export.returncode, command)
+        return {call.bank for call in payments(self.calls)
+                if call.tag in spoilt or not call.applied <= used[call.tag] <= call.size - call.refused}
 
 
 def run_bank(gateway: dict[str, str], steps: list[Step], banks: list[str], half: int, began: float) -> list[Call]:
@@ -188,14 +213,14 @@ def applied_per_second(calls: Iterable[Call], start: float, end: float) -> float
 
 
 def wait_ms(calls: Iterable[Call], kind: str, share: float) -> float:
-    """The wait from being due that this share of the `applied` or the `refused` did not pass."""
+    """The wait from being due that this share of the `applied` or the `refused` did not pass, or NaN, which meets no limit."""
     waits = sorted((call.end - call.due, getattr(call, kind)) for call in calls if getattr(call, kind))
     left = share * sum(count for _, count in waits)
     for wait, count in waits:
         left -= count
         if left <= 0:
             return 1000 * wait
-    return 0
+    return float("nan")
 
 
 def split_cores(for_load: int) -> set[int]:

@@ -22,6 +22,7 @@ BEHIND_S = 5_000_000 / RATE
 PATIENCE_S = 60
 AUDIT_LAG_LIMIT_MS = 2000
 PROOF_LIMIT_S = 30
+RESUME_LIMIT_S = 10
 NEVER = float("inf")
 # A member that has led for this long is not taking turns.
 STEADY_S = 2
@@ -130,6 +131,7 @@ class Load:
         threading.Thread(target=self.bench.stderr.read, daemon=True).start()
         self.began = time.monotonic()
         self.spans = []
+        self.misses = []
 
     def now(self):
         return time.monotonic() - self.began
@@ -137,9 +139,10 @@ class Load:
     def until(self, second):
         time.sleep(max(0, second - self.now()))
 
-    def span(self, name, is_over):
+    def span(self, name, is_over, limit_s=PATIENCE_S):
         start = self.now()
-        wait_for(is_over)
+        if not wait_for(is_over) or self.now() - start > limit_s:
+            self.misses.append(f"{name}: over {limit_s} s")
         self.spans.append((name, start, self.now()))
 
     def report(self):
@@ -155,7 +158,14 @@ class Load:
         print(f"whole run with {result['wrong']} wrong and {result['unfinished']} unfinished,0,{self.seconds},"
               f"{result['p99_ms']},{result['worst_bank_p99_ms']},{result['max_ms']}")
         print(f"p50 {result['p50_ms']} ms, checked {result['checked']}, seed {result['seed']}", file=sys.stderr)
-        return self.bench.wait()
+        return self.bench.wait() | verdict(self.misses)
+
+
+def verdict(misses: list[str]) -> int:
+    """Prints what a drill has missed, and returns its exit code."""
+    for miss in misses:
+        print("FAILED:", miss, file=sys.stderr)
+    return 1 if misses else 0
 
 
 def watch_audits(cluster, seconds):

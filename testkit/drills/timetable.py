@@ -30,6 +30,7 @@ class Timetable(Deployment):
         self.measuring = None
         self.watches = []
         self.spans = []
+        self.misses = []
         # Heights of which a receipt is fetched at the end.
         self.landmarks = []
 
@@ -91,16 +92,24 @@ class Timetable(Deployment):
         lags = (self.status(witness) or {}).get("commit_lag_ms", {})
         return lags.get(name, SIGNING_LAG_MS) < SIGNING_LAG_MS
 
-    def time(self, case, is_over, remark=lambda: ""):
+    def time(self, case, is_over, remark=lambda: "", limit_s=STOPWATCH_S):
         """Starts a stopwatch, and goes on with the timetable."""
         def watch(start):
-            ended = wait_for(is_over, STOPWATCH_S)
+            ended = False
+            try:
+                ended = wait_for(is_over, STOPWATCH_S)
+            finally:
+                self.require(ended and time.time() - start <= limit_s, f"{case}: not over within {limit_s} s")
             self.spans.append((start, time.time(), case, remark() if ended else "NEVER ENDED"))
             print(f"{case}: {self.spans[-1][1] - start:.1f} s {self.spans[-1][3]}", file=sys.stderr, flush=True)
 
         if self.observes:
             self.watches.append(threading.Thread(target=watch, args=[time.time()]))
             self.watches[-1].start()
+
+    def require(self, holds, miss):
+        if not holds:
+            self.misses.append(miss)
 
     def during(self, case, seconds, remark=lambda: ""):
         end = time.time() + seconds

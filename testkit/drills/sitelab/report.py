@@ -35,6 +35,18 @@ def lines(run: Run) -> list[str]:
             _summary(run)]
 
 
+def misses(run: Run, limit_ms: int) -> list[str]:
+    """The limit is for transfers. A message has its scheme's, to which bench holds it."""
+    result = run.result
+    found = [f"bench: {result['error']}"] if result.get("error") else []
+    longest_ms = (result.get("plain", {}) if "timed_out" in result else result).get("max_ms", 0)
+    if run.struck and not result.get("view_changes"):
+        found.append("no view ended, so the fault missed the leader")
+    if run.struck and longest_ms > limit_ms:
+        found.append(f"a transfer waited {longest_ms} ms, and the limit is {limit_ms}")
+    return found
+
+
 def _listed(figures: dict[str, Any], form: str = "") -> str:
     return ", ".join(f"{name} {figure:{form}}" for name, figure in figures.items())
 
