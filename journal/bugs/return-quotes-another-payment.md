@@ -12,6 +12,6 @@
 
 **What has no fix.** A short seal is a salted hash of the whole transaction, and a plain transfer has no identifiers at all. At a gateway without the offer, a true and a false `EndToEndId` then meet the same ledger. Holding both would stop every ordinary return of what 4.0.0 paid. So such a return is paid if nothing that is known contradicts it, and only to the account that paid.
 
-**Cost.** Two bytes in a seal, and a longer row for each paid offer. A return that quotes an unlisted account must go to the gateway that had the offer, or leave the account out. A crash can lose the latest of those rows.
+**Cost.** Two bytes in a seal, and a logged row for each paid offer. A return that quotes an unlisted account must go to the gateway that had the offer, or leave the account out. A loss of power can lose the latest of those rows.
 
 **Test.** `ConsentApiTest.aReturnMayQuoteTheCreditorOfItsOfferOrTheAccountThatWasCreditedAndNoOther`, `SealsApiTest`, `ShortSealsApiTest`.

@@ -30,8 +30,8 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/// The [FateStore] in a gateway's data folder. It has no log, since RocksDB could replay a later position over entries
-/// that it has lost.
+/// The [FateStore] in a gateway's data folder. Only gists are logged, since the feed cannot give them
+/// again. Otherwise RocksDB could replay a later position over entries that it has lost.
 final class RocksFates implements FateStore {
     private static final byte[] POSITION = {0};
     private static final long WRITE_BUFFER_BYTES = 4 << 20;
@@ -163,7 +163,7 @@ final class RocksFates implements FateStore {
     @Override
     public void keepGist(Ticket.Ref offer, Gist gist) {
         var _ = access(open -> {
-            open.put(unlogged, gistKeyOf(offer), gist.encoded());
+            open.put(gistKeyOf(offer), gist.encoded());
             return gist;
         });
     }

@@ -2,12 +2,18 @@ package meridian.gateway.exchange;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import meridian.gateway.exchange.FateStore.Named;
 import meridian.gateway.exchange.FateStore.Position;
+import meridian.gateway.iso.Agent;
+import meridian.gateway.iso.Gist;
+import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
@@ -19,6 +25,27 @@ class RocksFatesRewindTest {
         var ref = new Ticket.Ref(payer, id);
         return new Fate(
                 payer, new UUID(0, id), ref, 1, Verdict.PAID, new AccountId(9, 1), 1, true, height, 0, Reference.NONE);
+    }
+
+    @Test
+    void whatIsKeptOfAnOfferOutlivesTheProcessAndARewind(@TempDir Path before, @TempDir Path after) throws IOException {
+        var party = new Gist.Party(new Agent("SPARDEFF", "7", ""), 5);
+        var gist = new Gist("pacs.008", "M", new References("I", "E", "T", ""), party, party);
+        var ref = new Ticket.Ref(1, 2);
+        Path left = Files.createDirectory(after.resolve("credits"));
+        try (var store = new RocksFates(before.resolve("credits"))) {
+            store.write(Map.of(), List.of(), new Position(20, 0));
+            store.keepGist(new Ticket.Ref(3, 4), gist);
+            store.write(Map.of(), List.of(), new Position(21, 0));
+            store.keepGist(ref, gist);
+            try (var files = Files.list(before.resolve("credits"))) {
+                for (Path file : files.toList()) Files.copy(file, left.resolve(file.getFileName()));
+            }
+        }
+        try (var store = new RocksFates(left)) {
+            store.rewind(new Position(1, 1));
+            assertEquals(Optional.of(gist), store.gistOf(ref));
+        }
     }
 
     @Test

@@ -23,6 +23,8 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.message.Question;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.BankSystems;
@@ -30,6 +32,7 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.OfferTraffic;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.network.Envelope;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -259,14 +262,32 @@ class ReturnsTest {
         assertEquals(List.of(Kind.RETURN), toldAt(payer));
     }
 
+    @Test
+    void aCreditThatThePayeesFeedStillLacksStopsAnotherBanksOfferOfThatPayment() {
+        systems.poll(payee, 0, Duration.ZERO, _ -> {});
+        consortium.runFor(Duration.ofSeconds(5));
+        var reading = consortium.network().drop(this::isForThePayeesFeed);
+        consortium.after(Duration.ofSeconds(4), reading::end);
+        consortium.runFor(Duration.ofSeconds(2));
+        var offer = new Offer(0, consortium.bank(0).newId());
+        var unasked = new Operation.Transfer(offer.id(), new AccountId(2, 0), new AccountId(PAYEE, 0), 1);
+        var _ = consortium.awaitCertificate(consortium.bank(2).submit(unasked));
+
+        Pacs002.Entry status = await(then -> systems.send(payer, offer, systems.pacs009(offer, PAYEE, 1), LONG, then));
+
+        assertEquals("AM05", status.verdict().code());
+    }
+
+    private boolean isForThePayeesFeed(Envelope envelope) {
+        return envelope.isFrom(payee)
+                && envelope.message() instanceof ClientMessage.Query query
+                && query.question() instanceof Question.Feed;
+    }
+
     @ParameterizedTest
     @CsvSource({"10, 0, ''", "20, 0, ''", "20, 12, AB05"})
     void aBankWhoseFeedTakesLongToReadIsPaidItsFirstTransfer(int seconds, int ownLimit, String code) {
-        var reading = consortium
-                .network()
-                .drop(envelope -> envelope.isFrom(payee)
-                        && envelope.message() instanceof ClientMessage.Query query
-                        && query.question() instanceof Question.Feed);
+        var reading = consortium.network().drop(this::isForThePayeesFeed);
         consortium.after(Duration.ofSeconds(seconds), reading::end);
         systems.poll(payee, 0, Duration.ZERO, _ -> {});
         var offer = new Offer(0, consortium.bank(0).newId());
