@@ -17,5 +17,6 @@ voided heights and epochs again.
 branch and so kept the key. Now a key is also fenced if it has voted beyond a restart that the node's disk did not show. Its record cannot tell on which
 branch it did so, so on a ledger that was ever restarted, losing both blocks and handovers costs a member its key.
 `AbandonedBranchTest.aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem` failed before.
+A third such test undid that with one crash, after the restart was stored and before the key was compared. A file now notes the open comparison first, and the same test has that case.
 
 **Tests.** `AbandonedBranchTest.aNodeThatLeavesABranchKeepsItsVotingKeyOnlyIfThatHasNotVoted`, which failed without the fix, and the test after it.

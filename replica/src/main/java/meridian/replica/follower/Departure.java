@@ -21,6 +21,10 @@ public final class Departure {
     /// branch.
     public static final String KEY_IN_DOUBT = "key-in-doubt";
 
+    /// An empty file in the data folder, until the voting key has been compared with the restarts since the epoch in
+    /// which its name ends.
+    public static final String KEY_UNCHECKED = "key-unchecked-since-epoch-";
+
     /// What is set aside.
     public static final List<String> FOLDERS =
             List.of("snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals", "lineage");
@@ -64,6 +68,19 @@ public final class Departure {
             mark(DONE + epoch);
             platform.stop(CAUSE);
         });
+    }
+
+    /// Call it on the storage loop, before that stores the restart.
+    void noteMissedRestart(long sinceEpoch) {
+        mark(KEY_UNCHECKED + sinceEpoch);
+    }
+
+    /// The lower of this epoch and any that an earlier life has so noted.
+    long uncheckedSince(long epoch) {
+        return platform.disk().list().stream()
+                .filter(name -> name.matches(KEY_UNCHECKED + "[0-9]{1,18}"))
+                .mapToLong(name -> Long.parseLong(name.substring(KEY_UNCHECKED.length())))
+                .reduce(epoch, Math::min);
     }
 
     private void mark(String name) {

@@ -63,7 +63,7 @@ public final class Follower implements Part {
     private final Departure departure;
     private volatile boolean isLeavingBranch;
 
-    /// The newest that its disk showed at the start.
+    /// The newest that its disk showed at the start, or at an earlier one if the voting key is still unchecked.
     private volatile long storedEpoch = Long.MAX_VALUE;
     private final FormatMark formatMark;
     private volatile boolean defersSnapshots;
@@ -136,8 +136,8 @@ public final class Follower implements Part {
         snapshots.loop().post(snapshots::open);
         blocks.loop().post(() -> {
             archive.open(epochs());
-            storedEpoch =
-                    ownTips().mapToLong(Commit::epoch).reduce(blocks.epochs().epoch(), Math::max);
+            storedEpoch = departure.uncheckedSince(
+                    ownTips().mapToLong(Commit::epoch).reduce(blocks.epochs().epoch(), Math::max));
             learn(blocks.epochs());
             firstLoad.opened();
         });
@@ -420,6 +420,9 @@ public final class Follower implements Part {
         if (!chain.supersedes(before)) return;
         long shared = chain.lastSharedEpoch(before);
         if (!rehearses && chain.wasRestartedSince(shared) && departs(chain, before.endOf(shared))) return;
+        long since = Math.min(storedEpoch, chain.epoch());
+        if (!rehearses && chain.wasRestartedSince(Math.max(shared, since)))
+            withBlocks(_ -> departure.noteMissedRestart(since));
         withBlocks(store -> store.learn(chain));
         blocks.loop().post(firstLoad::learntHandover);
         execute(pipeline::learntHandover);

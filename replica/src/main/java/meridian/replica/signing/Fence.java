@@ -126,8 +126,15 @@ public final class Fence {
     }
 
     private boolean fencesKeyBeyondRestart() {
-        if (missedRestart == null
-                || (inheritedEpoch <= missedRestart.epoch() && inheritedHeight <= missedRestart.height())) return false;
+        if (missedRestart == null) return false;
+        if (inheritedEpoch <= missedRestart.epoch() && inheritedHeight <= missedRestart.height()) {
+            var notes = platform.disk().list().stream()
+                    .filter(name -> name.startsWith(Departure.KEY_UNCHECKED))
+                    .toList();
+            notes.forEach(platform.disk()::delete);
+            if (!notes.isEmpty()) platform.disk().sync();
+            return false;
+        }
         fence("its key has voted beyond a restart ceremony that this node's disk did not show");
         return true;
     }

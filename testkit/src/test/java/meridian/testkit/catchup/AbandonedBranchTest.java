@@ -101,8 +101,9 @@ class AbandonedBranchTest {
         assertEquals(!hasVoted, before.equals(absent.replica().orderingReport().votingKey()));
     }
 
-    @Test
-    void aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatHasLostTheVoidedBlocksGivesUpTheKeyThatVotedForThem(boolean crashesWithOnlyTheRestartStored) {
         swapOnTheOtherBranch();
         int seated = other.roster().isSeated(branches.standby(0).name()) ? 0 : 1;
         other.runFor(ofSeconds(1));
@@ -118,6 +119,16 @@ class AbandonedBranchTest {
 
         absent.expectFence();
         absent.start();
+        if (crashesWithOnlyTheRestartStored) {
+            var cut = kept.network().isolate(List.of(absent));
+            kept.runFor(ofSeconds(1));
+            var _ = absent.replica()
+                    .follower()
+                    .adopt(TwoBranches.epochsOf(kept.members().getFirst()).handoversFrom(0));
+            kept.runFor(ofSeconds(1));
+            absent.restart();
+            cut.end();
+        }
         branches.assertFollows(absent);
 
         kept.runFor(ofSeconds(1));
