@@ -89,9 +89,13 @@ final class InboxReader {
         try {
             long ack = 0;
             boolean isDown = false;
+            var size = new PageSize();
             do {
                 try {
-                    ack = take(gateway, gateway.inbox(ack, POLL));
+                    Messages.Page page = gateway.inbox(ack, wait == null ? size.next() : PageSize.MOST, POLL);
+                    long gotNanos = System.nanoTime();
+                    ack = take(gateway, page);
+                    size.took(page.messages().size(), Duration.ofNanos(System.nanoTime() - gotNanos));
                     isDown = false;
                 } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | Vigil.Silent e) {
                     if (!isDown) noteOutage(e);

@@ -96,7 +96,16 @@ public final class Messages {
     ///
     /// @param ack that of the last page, or 0
     public Page inbox(long ack, Duration timeout) throws InterruptedException {
-        JsonNode page = Json.parse(routes.call("/v1/inbox?ack=" + ack + "&timeout_ms=" + millis(timeout), null));
+        return page("ack=" + ack, timeout);
+    }
+
+    /// The same with at most so many messages. Take no more than you can answer in a second, since new offers wait.
+    public Page inbox(long ack, int limit, Duration timeout) throws InterruptedException {
+        return page("ack=" + ack + "&limit=" + limit, timeout);
+    }
+
+    private Page page(String query, Duration timeout) throws InterruptedException {
+        JsonNode page = Json.parse(routes.call("/v1/inbox?" + query + "&timeout_ms=" + millis(timeout), null));
         return new Page(
                 page.path("messages").valueStream().map(InboxMessage::new).toList(), Json.integer(page, "ack"));
     }
