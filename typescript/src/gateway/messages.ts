@@ -199,7 +199,8 @@ export class Messages {
         status === 200 && ![...UNSERVED, "unavailable"].some((why) => text.includes(`<AddtlInf>${why}<`)),
       ({ status }) => status < 300,
       (reply) => reply.status >= 400 && !isPassing(reply),
-      SILENCE_MS,
+      // Every gateway is tried before the deadline, since an attempt after it would get a grace of its own.
+      Math.min(SILENCE_MS, (call.until - performance.now()) / this.#link.addresses.urls.length),
     );
   }
 }
