@@ -40,6 +40,9 @@ final class IsoRoutes {
     /// About the least that a sound one takes in a body. An empty one takes a few bytes, and as much memory.
     private static final long BYTES_OF_A_TRANSACTION = 400;
 
+    /// An id that a transaction's original may have, and the rival that carries it to the writer.
+    private static final long BYTES_OF_A_KIN = 56;
+
     private static final long STARTED_MS = System.currentTimeMillis();
 
     private IsoRoutes() {}
@@ -89,6 +92,7 @@ final class IsoRoutes {
         boolean wasProven = call.gateway().hasProvenRoster();
         List<Payment> payments = translator.get().translate(document.messages());
         List<Instruction> instructions = instructionsOf(payments, call);
+        if (call.rosterCheck() == Call.RosterCheck.NOT_MADE) holdKinOf(instructions, call);
         Function<Settled, Response> report = settled -> report(document.unhandled(), settled.entries(payments));
         Supplier<CompletionStage<Response>> settle = () -> {
             long startNanos = System.nanoTime();
@@ -134,6 +138,13 @@ final class IsoRoutes {
                             - call.request().body().length);
     }
 
+    private static void holdKinOf(List<Instruction> instructions, Call call) {
+        long kin = instructions.stream()
+                .mapToLong(each -> each.identity().kinToExpect())
+                .sum();
+        call.request().hold(kin * BYTES_OF_A_KIN);
+    }
+
     /// A bank may have joined a moment ago, or an agent been registered.
     private static boolean mayRestOnNews(Payment payment, Call call) {
         Instruction read = payment.instruction();
@@ -152,6 +163,7 @@ final class IsoRoutes {
     /// The caller has its own directory, which it can correct.
     private static CompletionStage<Response> payTranslated(Call call) {
         List<Instruction> instructions = InstructionJson.read(call.request().body(), call.vocabulary());
+        holdKinOf(instructions, call);
         long startNanos = System.nanoTime();
         return settler(call)
                 .settle(instructions, Rejecting.PERMANENT, call.turn(), call.await(), call.writeTimeout())

@@ -41,6 +41,7 @@ public record Identity(
     /// From the eve of a long weekend to the next business day.
     static final int DAYS_OF_A_DUPLICATE = 5;
 
+    private static final int QUALIFIERS_SOUGHT = 7;
     private static final int PLACE_OF_A_RETURN = -1;
 
     /// Of an agent's identifiers, the best first. Seals hold these positions, so they never change.
@@ -142,6 +143,12 @@ public record Identity(
         for (int back = 1; back <= (isFlagged ? DAYS_OF_A_DUPLICATE : 1); back++)
             days.add(own.minusDays(back).toString());
         return days;
+    }
+
+    /// About how many ids [Kinship] looks under, without the cost of making them.
+    public int kinToExpect() {
+        int namings = hasUetr() ? 2 : 4;
+        return namings * (QUALIFIERS_SOUGHT * daysOfCopies().size() + DAYS_OF_A_DUPLICATE);
     }
 
     /// When the first of those days began for its sender. Nothing is paid before its date.

@@ -65,6 +65,17 @@ class FullQueueTest {
             neighbours.resize(budget.totalBytes() - (8 << 20));
             assertEquals(200, ledger.asBank("B02", "/v1/report", null).status());
 
+            // Nine times its size would fit, but not the ids under which its originals are sought.
+            String bulk = pacs008(
+                            "M",
+                            Stream.generate(() -> transaction(randomUUID(), "B02-1", "B03-1", "0.01"))
+                                    .limit(500)
+                                    .toArray(String[]::new))
+                    .replaceAll("<UETR>(.{30})[^<]*</UETR>", "<TxId>$1</TxId>")
+                    .replaceAll("<IntrBkSttlmDt>[^<]*</IntrBkSttlmDt>", "");
+            neighbours.resize(budget.totalBytes() - 2L * 10 * bulk.length());
+            assertEquals(429, ledger.asBank("B02", "/v1/pacs.008", bulk).status());
+
             neighbours.release();
             assertTrue(ledger.asBank("B01", "/v1/transfers?timeout_ms=1&label=" + randomUUID(), file)
                     .text()

@@ -1,0 +1,13 @@
+# A large pacs.008 took far more memory than it was charged
+
+**Found by** a model-run test of resends. Thirty banks of one process each posted 10,000 undated transactions on four cores, and the gateways stalled.
+
+**Cause.** A file counted nine times its bytes. But each transaction also holds every id under which its original may have been paid: about 120 if it is undated, and over 200 if it is flagged. Thirteen such files were charged 650 MB, and the heap had up to 1,250 MB after a collection.
+
+**Fix.** Those ids are charged too, by an estimate, before any is made.
+
+**Cost.** Fewer large files run at once, and this 429 comes only after the file has been read.
+
+**Not cured.** Nothing bounds the CPU time that admitted files need together. On crowded cores all can run out of time side by side, and are `PDNG`. A quiet bank paid throughout our runs, and all did within 4 s afterwards.
+
+**Test.** `FullQueueTest.workCountsInTheBudget…`.
