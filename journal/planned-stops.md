@@ -31,7 +31,7 @@ their own `pending`. `down` stops gateways before nodes, or their last calls wou
 
 Closing the port at once lost 25 and 20 of 32 callers in two runs of four. Callers that one block has answered reconnect together, and the kernel resets those that it still
 holds. So the port stays open for 50 ms, without deferred accepts, and then closes in a gap of 2 ms. Six runs then lost 0, 0, 0, 0, 1 and 7: a caller can still connect just as it closes.
-The socket API cannot cure that: the kernel completes handshakes until the close, and no call both takes the last connection and closes. Such a request was never read, so it is resent like one that met a closed port.
+We thought that the socket API could not cure that. [It can](bugs/stop-resets-a-caller.md).
 
 With a spare and 16 callers on kept connections, on a busy machine, three stops took 0.5 to 0.9 s and cut no call. The longest waits were 0.21 to 0.40 s, against 0.09 to 0.15 before each.
 A kill cut all 16, and its longest wait was 0.47 s.

@@ -108,7 +108,7 @@ public final class HttpServer implements AutoCloseable {
         // Those that were accepted last may still be on their way to their threads.
         var _ = listener.closeFuture().addListener(_ -> lobby.whenNoneIsOpen(() -> drained.complete(null)));
         listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 0);
-        begun.closeInALull(listener, lobby::nanosSinceLastCaller);
+        begun.closeOnceEmpty(listener, lobby::accepted);
         return drained.completeOnTimeout(null, begun.longest().toNanos(), TimeUnit.NANOSECONDS);
     }
 

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.transport.io.IoThreads;
 
 /// The connections that have not shown a token. Half of the seats are kept by whoever came first, so a flood cannot
@@ -22,7 +23,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     private final Set<Channel> kept = new HashSet<>();
     private final BySource<Channel> passing = new BySource<>();
     private final Set<Channel> leaving = new HashSet<>();
-    private volatile long acceptedNanos = System.nanoTime();
+    private final AtomicLong callers = new AtomicLong();
     private int open;
     private Runnable ifNoneIsOpen = () -> {};
 
@@ -34,7 +35,7 @@ final class Lobby extends ChannelInboundHandlerAdapter {
     /// Sockets are closed on other threads, which may lag. Accepting waits for them, or the files would run out.
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-        acceptedNanos = System.nanoTime();
+        callers.incrementAndGet();
         count(context.channel(), 1);
         var _ = ((Channel) accepted).closeFuture().addListener(_ -> count(context.channel(), -1));
         context.fireChannelRead(accepted);
@@ -46,8 +47,8 @@ final class Lobby extends ChannelInboundHandlerAdapter {
         if (open == 0) ifNoneIsOpen.run();
     }
 
-    long nanosSinceLastCaller() {
-        return System.nanoTime() - acceptedNanos;
+    long accepted() {
+        return callers.get();
     }
 
     /// Of all the server's connections. For after the listener has closed.

@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -19,6 +21,8 @@ import meridian.transport.io.IoThreads;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /// A server that stops answers every request that has begun to come.
 @Timeout(60)
@@ -62,6 +66,21 @@ class DrainTest {
         assertEquals(new Answer(200, false, "done"), busy.answer());
         assertEquals(new Answer(200, true, "done"), busy.answer());
         assertTrue(busy.ends());
+        drained.join();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void noCallerGetsIntoTheQueueOfAPortThatIsAboutToCloseAndThoseInItAreServed() throws Exception {
+        var queued = new ArrayList<Wire>();
+        while (queued.size() < 32) {
+            queued.add(resources.add(new Wire(server)));
+            queued.getLast().send(request("POST /pay", "good", 1));
+        }
+
+        var drained = server.drain(LONG);
+        assertThrows(ConnectException.class, () -> resources.add(new Wire(server)));
+        for (Wire wire : queued) assertEquals(200, wire.answer().status());
         drained.join();
     }
 
