@@ -1,6 +1,6 @@
 # A wiped gateway with no backup and no twin cannot pay until it has rebuilt
 
-**Found by** a model-run check of the promises. It is open.
+**Found by** a model-run check of the promises.
 
 **How it showed.** With 1.3 million ids such a gateway took 48 s to serve. The time grows with the bank's history.
 
@@ -20,6 +20,10 @@ Ids with a time in them would bound the search, but callers hold ids that have n
 | f+1 other banks' nodes, on their word | The same index, at 2f+1 banks |
 | The bank's own node | That is `backup_store` on the node's disk or store, which exists |
 
-**Slow nodes: an attempt that failed.** A gateway drops a page that takes longer than its patience, which doubles from 5 s. Keeping the question open while the nodes showed heads brought the first page after 43 s in `LimitsOfOneBankTest`, but no second one in two minutes more. Each silence had sent the question to another node, so all four were still reading the first page, most of them twice. A cure needs a node that knows when a search is no longer wanted, or says that it is at work. The change was dropped.
+**Slow nodes.** With nodes that read 100 KB a second, no page came in two minutes. We blamed the gateway, which drops a page that outlasts its patience. The cause was in the nodes. Each tick queued a step of the scan for damage on the storage loop, however long the last had taken, so that queue grew without end and a search waited 40 s in it. The scan now rests nine times as long as a step took.
 
-**Test.** `LimitsOfOneBankTest`, whose case with the slowest nodes is marked `@KnownBug`.
+Three other cures failed, alone and together, and were not needed afterwards: keeping the question open, ending a search by time, and keeping a fetched frame for the next page.
+
+**Cost.** On a disk that reads under 10 MB a second, damage is found later.
+
+**Test.** `LimitsOfOneBankTest.itDoesSoHoweverSlowlyTheNodesRead`, which was expected to fail.

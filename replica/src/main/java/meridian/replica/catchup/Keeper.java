@@ -53,8 +53,8 @@ final class Keeper {
         this.context = context;
         this.identity = identity;
         this.formerKeys = formerKeys;
-        this.scrubber = new Scrubber(context.platform().random());
         this.store = context.follower().blocks();
+        this.scrubber = new Scrubber(context.platform().random(), store.loop()::nanoTime);
         this.settings = context.settings().storage();
         this.pledges = new Pledges(context.follower().epochs().domain());
     }

@@ -2,14 +2,12 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.protocol.operation.Operation;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.Simulation;
@@ -29,12 +27,9 @@ class LimitsOfOneBankTest {
         wipeWithReadsOf(2000).run();
     }
 
-    /// Its patience doubles from five seconds, and it drops each page that takes longer.
     @Test
-    @KnownBug("waited 120000 ms")
     void itDoesSoHoweverSlowlyTheNodesRead() {
-        Runnable rebuild = wipeWithReadsOf(10_000);
-        promise(rebuild::run);
+        wipeWithReadsOf(10_000).run();
     }
 
     /// Makes 200,000 transfers take as long to read as a long history does, and returns the check that follows.
