@@ -1,6 +1,6 @@
 # A flood without a token can delay or drive out a new connection that has one
 
-**Found by** the drill `greedy-clients`, and by reading. It is open.
+**Found by** the drill `greedy-clients`, and by reading. What is left is a limit.
 
 **How it showed.** Beside a flood of connections that never finish a request, a new connection waits to be read. If the flood comes from its own address, it can be closed before it has sent its token.
 
@@ -18,5 +18,9 @@ number S of them, so of N it keeps the newcomer with a chance of S in N at best,
 | Client certificates | They come a round trip into the handshake, so the flood stops just before that point |
 | A secret in the first bytes: a TLS ticket or shared key, TCP-AO, a tunnel | That does help, but every caller must then be set up for it, and ordinary HTTP clients are not. A tunnel can be put in front today |
 | No state until the token has come | The kernel holds the socket then, in a queue that is bounded too |
+| A proof of work, or a cookie from an earlier answer | Ordinary clients do no work, and a cookie comes no sooner than the token |
+| Refusing newcomers while the lobby is full, in place of closing any | The flood then keeps every newcomer out |
 
-**Test.** `KnownFloodsTest`, marked `@KnownBug`. `SharesTest` has the case of another address.
+Three more readers tried to refute this, and could not. So it is in `docs/limits.md`.
+
+**Test.** `LimitsOfFloodsTest` pins whom such a flood drives out, and whom not. `SharesTest` has the case of another address.

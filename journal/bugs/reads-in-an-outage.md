@@ -38,4 +38,4 @@ A large block may have no root of the accounts, and then no state at that height
 
 ## A node that starts in the outage
 
-It cannot tell an old copy of its disk from its own until it hears f+1 members, and a node must catch up before it answers. So it declines, and the read gets 503. Serving it would be one condition less in `Reads`, and would give that rule up.
+It cannot tell an old copy of its disk from its own until it hears f+1 members, and a node must catch up before it answers. So it declines, and the read gets 503. A standby that was restarted and one that was put back on last week's disk start on bytes of the same kind, and with the members down neither hears anything. So whatever the first answers, the second does. Serving it would be one condition less in `Reads`, and would give that rule up. It is a limit, which `OwnFloorTest.aStandbyThatStartsInTheOutage…` pins.

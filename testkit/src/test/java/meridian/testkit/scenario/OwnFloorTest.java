@@ -240,15 +240,21 @@ class OwnFloorTest {
         assertTrue(asOf >= epochs.handoversFrom(0).getLast().last().height());
     }
 
+    /// It cannot tell its disk from an old copy: see docs/limits.md.
     @Test
-    @KnownBug("nothing was proven")
-    void aStandbyThatStartsInTheOutageServesThem() {
+    void aStandbyThatStartsInTheOutageAnswersNothingBeforeItHasCaughtUp() {
         long height = send(writer, transfer()).height();
         leaveTheStandbyBehind(() -> {});
         followers().forEach(Host::restart);
         consortium.runFor(ofSeconds(10));
 
-        ExpectedFailure.promise(() -> requireProven(writer.balance(alice.id(), height, true)));
+        var early = writer.balance(alice.id(), height, true);
+        consortium.await("the read to end", early::isDone);
+        assertTrue(early.isCompletedExceptionally());
+
+        consortium.members().forEach(Host::start);
+        consortium.runFor(ofSeconds(10));
+        requireProven(writer.balance(alice.id(), height, true));
     }
 
     private List<? extends Host> followers() {
