@@ -2,6 +2,7 @@ package meridian.cli.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -19,10 +20,10 @@ import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.Vigil;
 import meridian.cli.csv.CsvOutput;
-import meridian.cli.payment.OutputFiles;
 import meridian.gateway.sdk.InboxMessage;
 import meridian.gateway.sdk.Messages;
 import meridian.protocol.json.Json;
+import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /// Takes a bank's inbox from all its gateways at once. A message is on the disk before it is answered or acknowledged.
@@ -131,14 +132,23 @@ final class InboxReader {
         String name = nameOf(message.ref(), message.type());
         if (message.isOutcome()) answered.remove(message.ref());
         if (seen.contains(name)) return;
-        OutputFiles.write(folder.resolve(name + ".xml"), message.xml().getBytes(UTF_8));
-        OutputFiles.write(folder.resolve(name + ".json"), Json.toBytes(message.json()));
+        store(folder.resolve(name + ".xml"), message.xml().getBytes(UTF_8));
+        store(folder.resolve(name + ".json"), Json.toBytes(message.json()));
         // Only now, or the other gateway's copy would be acknowledged after a failed write.
         seen.add(name);
         if (seen.size() > REMEMBERED) seen.removeFirst();
         print(out, message);
         Terminal.out().flush();
         hasTaken |= verdict == null;
+    }
+
+    /// A repeat must not harm the copy that was acknowledged, and a new file's name must outlive a power loss too.
+    private static void store(Path file, byte[] content) {
+        try {
+            DurableFiles.replaceAmongOthers(file, content);
+        } catch (IOException e) {
+            throw new CommandFailure(file + " could not be written whole: " + Causes.describe(e), e);
+        }
     }
 
     private static String nameOf(String ref, String type) {
