@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ public final class Messages {
             Duration left = timeout.minusNanos(System.nanoTime() - startNanos).minus(PAUSE);
             if (left.compareTo(PAUSE) < 0) break;
             Thread.sleep(PAUSE);
-            sent = merged(sent, sendOnce(xml, left));
+            sent = sent.followedBy(sendOnce(xml, left));
         }
         return sent;
     }
@@ -80,16 +79,6 @@ public final class Messages {
     /// The same with one call, as for a pacs.028, whose answer may well be `PDNG`.
     public Sent sendOnce(byte[] xml, Duration timeout) throws InterruptedException {
         return Sent.read(routes.call("/v1/messages?timeout_ms=" + millis(timeout), xml));
-    }
-
-    /// A replay would lack the payee's verdict.
-    private static Sent merged(Sent earlier, Sent later) {
-        var statuses = new ArrayList<>(later.statuses());
-        for (int i = 0; i < statuses.size(); i++) {
-            if (earlier.statuses().get(i).isFinal())
-                statuses.set(i, earlier.statuses().get(i));
-        }
-        return new Sent(List.copyOf(statuses), later.text());
     }
 
     /// Waits for messages to this bank. The gateway listens from the first call.

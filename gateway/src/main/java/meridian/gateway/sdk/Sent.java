@@ -2,9 +2,13 @@ package meridian.gateway.sdk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.Reasons;
 import meridian.gateway.iso.Element;
@@ -21,6 +25,9 @@ import tools.jackson.databind.JsonNode;
 ///     `RJCT` with `not_handled` for each message of another type in the document
 /// @param text a pacs.002, or JSON for a message that moves nothing
 public record Sent(List<Status> statuses, String text) {
+    /// A gateway writes these with no prefix, and escapes all text.
+    private static final Pattern ENTRY = Pattern.compile("(?s)<TxInfAndSts>.*?</TxInfAndSts>");
+
     /// Text that it lacks is empty.
     ///
     /// @param id on the ledger, or null if no payment is meant
@@ -96,6 +103,20 @@ public record Sent(List<Status> statuses, String text) {
                         .map(note -> UUID.fromString(note.substring(Return.POINTER_NOTE.length())))
                         .findFirst())
                 .toList();
+    }
+
+    /// The answer to a resend, but with the entries that were final here, since a replay lacks the payee's verdict.
+    Sent followedBy(Sent later) {
+        var all = new ArrayList<>(later.statuses);
+        for (int i = 0; i < all.size(); i++) {
+            if (statuses.get(i).isFinal()) all.set(i, statuses.get(i));
+        }
+        Iterator<Status> earlier = statuses.iterator();
+        Matcher entries = ENTRY.matcher(text);
+        String merged = ENTRY.matcher(later.text)
+                .replaceAll(entry -> Matcher.quoteReplacement(
+                        entries.find() && earlier.next().isFinal() ? entries.group() : entry.group()));
+        return new Sent(List.copyOf(all), merged);
     }
 
     /// Until it is, send the same bytes again.

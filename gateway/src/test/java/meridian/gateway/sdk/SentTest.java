@@ -1,0 +1,41 @@
+package meridian.gateway.sdk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import meridian.gateway.iso.Message.References;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Verdict;
+import org.junit.jupiter.api.Test;
+
+class SentTest {
+    @Test
+    void theReportOfABulkThatTookSeveralCallsHasEachCallsVerdicts() throws InterruptedException {
+        var answers = List.of(
+                        report(entry(Verdict.PAID, "one"), entry(Verdict.pending("timeout"), "")),
+                        report(entry(Verdict.PAID, ""), entry(Verdict.PAID, "two")))
+                .iterator();
+
+        Sent sent = new Messages((_, _) -> answers.next()).send(new byte[0], Duration.ofMinutes(5));
+
+        assertEquals(
+                List.of("one", "two"),
+                sent.statuses().stream().map(Sent.Status::verdict).toList());
+        assertEquals(sent, Sent.read(sent.text().getBytes(UTF_8)));
+    }
+
+    private static Pacs002.Entry entry(Verdict status, String payeeVerdict) {
+        var original = new References("$1 </TxInfAndSts>", "", "", "");
+        return new Pacs002.Entry(null, "M", "pacs.008.001.08", original, status, List.of(), "", 0, 0, "", payeeVerdict);
+    }
+
+    private static byte[] report(Pacs002.Entry... entries) {
+        var out = new ByteArrayOutputStream();
+        Pacs002.write(out, List.of(), Stream.of(entries));
+        return out.toByteArray();
+    }
+}
