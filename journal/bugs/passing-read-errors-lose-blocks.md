@@ -8,6 +8,8 @@
 
 **Fix.** After a failed read the node writes and reads a new file. If that fails too, it stops, as 4.0.0 did. Otherwise the block log tries forgotten blocks again before each pruning, until they come back or are fetched. And no file that could not be read is deleted, whether of blocks, snapshots or segments: it is renamed.
 
+A model-run test of that fix once saw the ledger stay down after such a fault at all members' start, since they had loaded their states without those blocks. A node that has got no further, and can read them again, now stops with that cause, and its next start has them. `DiskTest.aNodeThatStandsStill…` failed before.
+
 **Not chosen.** Holding up the pruning while such blocks are missing. If no node has them, every disk would fill.
 
 **Cost.** The operator deletes the files that were set aside.

@@ -3,6 +3,8 @@ package meridian.replica.storage;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -37,6 +39,8 @@ public final class BlockLog implements BlockReader {
     private final SequencedMap<Long, List<Long>> positionsByFirstHeight = new LinkedHashMap<>();
     private final List<Forgotten> forgotten = new ArrayList<>();
     private final BlockIndex index;
+    private final RepairableFolder liveFolder;
+    private final boolean openedDamaged;
     private final long endAtOpening;
     private long damageCount;
     private long highestLost;
@@ -44,10 +48,12 @@ public final class BlockLog implements BlockReader {
     private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
-        shelves.put(Shelf.LIVE, RecordLog.open(new RepairableFolder(disk, FOLDER), segmentBytes, random));
+        liveFolder = new RepairableFolder(disk, FOLDER);
+        shelves.put(Shelf.LIVE, RecordLog.open(liveFolder, segmentBytes, random));
         shelves.put(Shelf.BACKFILL, RecordLog.open(new RepairableFolder(disk, "backfill"), segmentBytes, random));
         index = new BlockIndex(RecordLog.open(new RepairableFolder(disk, "block-index"), INDEX_SEGMENT_BYTES, random));
         loadIndex();
+        openedDamaged = damageCount > 0;
         endAtOpening = logOf(Shelf.LIVE).end();
     }
 
@@ -177,6 +183,7 @@ public final class BlockLog implements BlockReader {
     /// The same for the segments whose every stretch of heights may go. It drops only a few, so that no call takes
     /// long.
     public synchronized void prune(Predicate<HeightRange> mayGo, long keepBytes) {
+        requireNoBetterStart();
         forgotten.removeIf(block -> index.find(block.height) != null
                 || block.position < logOf(block.shelf).start()
                 || recalls(block));
@@ -189,6 +196,13 @@ public final class BlockLog implements BlockReader {
             }
         }
         index.compact(growing.values());
+    }
+
+    /// The node has loaded its state without such blocks, and no peer has brought it further.
+    private void requireNoBetterStart() {
+        if (!openedDamaged || appendedBytes() > 0 || !liveFolder.hasRecovered()) return;
+        String cause = "blocks that could not be read at the start can be read now, so start the node again";
+        throw new UncheckedIOException(cause, new IOException(cause));
     }
 
     /// A failure to read may pass.

@@ -6,7 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.replica.port.Disk;
 
@@ -21,8 +21,10 @@ public final class RepairableFolder implements Disk {
     private static final String PROBE = "read-probe";
     private static final String SET_ASIDE = "unreadable-";
 
+    private record FailedRead(long offset, int length) {}
+
     private final Disk folder;
-    private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
+    private final Map<String, FailedRead> unreadable = new ConcurrentHashMap<>();
 
     public RepairableFolder(Disk parent, String name) {
         folder = parent.folder(name);
@@ -57,7 +59,8 @@ public final class RepairableFolder implements Disk {
     public void rename(String from, String to) {
         setAsideIfUnreadable(to);
         folder.rename(from, to);
-        if (unreadable.remove(from)) unreadable.add(to);
+        FailedRead failed = unreadable.remove(from);
+        if (failed != null) unreadable.put(to, failed);
     }
 
     @Override
@@ -70,8 +73,24 @@ public final class RepairableFolder implements Disk {
         return folder.freeBytes();
     }
 
+    /// Whether a read that has failed succeeds now.
+    boolean hasRecovered() {
+        return folder.list().stream().anyMatch(this::canBeReadAgain);
+    }
+
+    private boolean canBeReadAgain(String name) {
+        FailedRead failed = unreadable.get(name);
+        if (failed == null) return false;
+        try (File file = folder.open(name)) {
+            file.read(failed.offset, ByteBuffer.allocate(failed.length));
+            return true;
+        } catch (UncheckedIOException _) {
+            return false;
+        }
+    }
+
     private boolean setAsideIfUnreadable(String name) {
-        if (!unreadable.remove(name) || !folder.list().contains(name)) return false;
+        if (unreadable.remove(name) == null || !folder.list().contains(name)) return false;
         folder.rename(name, SET_ASIDE + name);
         return true;
     }
@@ -95,13 +114,15 @@ public final class RepairableFolder implements Disk {
 
         @Override
         public void read(long offset, ByteBuffer into) {
+            int length = into.remaining();
             try {
                 file.read(offset, into);
             } catch (UncheckedIOException e) {
                 // A node that is stopping closes its files under their readers.
                 if (e.getCause() instanceof ClosedChannelException) throw e;
                 requireWorkingDisk();
-                if (unreadable.add(name)) LOG.log(WARNING, e.getMessage() + ", which is taken for damage");
+                if (unreadable.putIfAbsent(name, new FailedRead(offset, length)) == null)
+                    LOG.log(WARNING, e.getMessage() + ", which is taken for damage");
                 into.put(new byte[into.remaining()]);
             }
         }

@@ -133,6 +133,28 @@ class DiskTest {
         assertEquals(0, standby.replica().follower().blocks().holdings().damageCount());
     }
 
+    @Test
+    void aNodeThatStandsStillWithoutBlocksWhichCanBeReadAgainStopsToStartAnew() {
+        Consortium consortium = busy(plan(25).standbys(1));
+        SimNode standby = consortium.node("standby-1");
+        advance(consortium, 100);
+        var cut = consortium.network().isolate(List.of(standby));
+        standby.kill();
+        standby.disk().paths().stream()
+                .filter(path -> path.startsWith("blocks/"))
+                .forEach(standby.disk()::spoilSector);
+        standby.start();
+        consortium.runFor(ofSeconds(10));
+
+        standby.disk().healSectors();
+        // The simulator lets only a node with a troubled disk stop.
+        standby.disk().fillLeaving(1L << 40);
+        consortium.await("the node to stop", () -> !standby.isUp());
+
+        cut.end();
+        assertStopsAndResumes(consortium, standby, "the data disk failed: blocks that");
+    }
+
     private static void assertStopsAndResumes(Consortium consortium, SimNode node, String cause) {
         consortium.await("the node to stop", () -> !node.isUp());
         assertTrue(String.valueOf(node.stopCause()).startsWith(cause), node.stopCause());
