@@ -112,9 +112,9 @@ final class Resizing {
                 voice.loop().wallMillis(),
                 roll.heard(now.roster(), voice.loop().nanoTime()));
         note(voice.self(), said);
-        voice.network()
-                .broadcast(
-                        voice.membersAndCandidates(now.roster()), now.state().hasFourthRules() ? said : said.wrapped());
+        Message sent = now.state().hasFourthRules() ? said : said.wrapped();
+        // After this tick's acts. Release 4.0.0 drops those that closely follow one that it cannot read.
+        voice.loop().post(() -> voice.network().broadcast(voice.membersAndCandidates(now.roster()), sent));
     }
 
     private Present.Fitness fitness(Current now) {

@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
+import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.MembershipMessage.Consented;
 import meridian.protocol.message.MembershipMessage.Present;
 import meridian.protocol.message.Message;
@@ -149,6 +151,30 @@ class ResizeTest {
 
         assertEquals(10, consortium.committee().size());
         Plots.assertServes(consortium);
+    }
+
+    /// After an act that it cannot read, a member of release 4.0.0 drops that sender's acts for 50 ms.
+    @Test
+    void anOpenOrderKeepsNoWipedMemberFromItsKeyBesideTheEarlierRelease() {
+        var consortium = Simulation.withSeed(1).rules(3).standbys(3).start();
+        var deafUntil = new HashMap<List<String>, Duration>();
+        consortium.network().drop(sent -> {
+            if (!(sent.message() instanceof OfferAct offer)) return false;
+            List<String> link = List.of(sent.from(), sent.to());
+            if (!(Present.unwrapped(offer) instanceof Present))
+                return consortium.now().compareTo(deafUntil.getOrDefault(link, Duration.ZERO)) < 0;
+            deafUntil.put(link, consortium.now().plusMillis(50));
+            return false;
+        });
+        consortium.nodes(Role.STANDBY).forEach(Host::kill);
+        order(consortium, 7);
+        consortium.await("the roll call", () -> !deafUntil.isEmpty());
+        SimNode wiped = consortium.voters().getLast();
+
+        wiped.wipe();
+        wiped.start();
+
+        consortium.within(Plots.PROMISED).await("its new key", wiped::holdsKeyInForce);
     }
 
     /// Ten seats bear three faults, and would have four.
