@@ -16,6 +16,9 @@ quorum, or a quorum is in touch with the newcomer. Only what a node says against
 
 **What is left.** The rules still accept such a swap from a liar. With f members down that is one fault too many. A swap for slowness does not check the links. It waits while any member is complained of as not voting, so only a member that failed in the last seconds is overlooked.
 
-**Cost.** A hand-over takes one more round of 300 ms. Replacing a dead member or a cheat takes no longer.
+**Cost.** A hand-over may take one more round of 300 ms. Replacing a dead member or a cheat takes no longer.
 
 **Test.** `SwapsAndDisksTest` and `OwnNodesTest`.
+
+The new messages changed the random picks of `EpochsTest`, which then rested one bank 12 times in 38. The ledger rightly gave that bank no further seat. The test had assumed
+that 40 picks stay within the allowances, and now restores them whenever one is used up.

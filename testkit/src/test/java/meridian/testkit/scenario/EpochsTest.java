@@ -22,10 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /// What is left of one epoch must do nothing in the next.
 class EpochsTest {
-    private static final int WITHIN_ALLOWANCES = 40;
-
     /// `-Depochs=1000` is the full length, which takes minutes.
-    private static final int QUICK_EPOCHS = Integer.getInteger("epochs", WITHIN_ALLOWANCES);
+    private static final int QUICK_EPOCHS = Integer.getInteger("epochs", 40);
 
     @Test
     void quickEpochsWithLateMessagesLoseNothingAndAccuseNobody() {
@@ -35,7 +33,7 @@ class EpochsTest {
         consortium.network().delay(sent -> !sent.message().statements().isEmpty() && dice.chance(0.02), ofSeconds(1));
 
         for (int swap = 0; swap < QUICK_EPOCHS; swap++) {
-            if (swap >= WITHIN_ALLOWANCES) restoreAllowances(consortium);
+            restoreAllowances(consortium);
             handOver(consortium, dice.pick(consortium.members()));
         }
 
