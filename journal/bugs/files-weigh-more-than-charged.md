@@ -4,9 +4,9 @@
 
 **Cause.** A file counted nine times its bytes. But each transaction also holds every id under which its original may have been paid: about 120 if it is undated, and over 200 if it is flagged. Thirteen such files were charged 650 MB, and the heap had up to 1,250 MB after a collection.
 
-**Fix.** Those ids are charged too, by an estimate, before any is made.
+**Fix.** Those ids are charged too, by an estimate, before any is made. At first that was all. On four cores, thirteen files were then read for 8 s and refused each other. So `/v1/pacs.008` pays for an undated file's ids by its head.
 
-**Cost.** Fewer large files run at once, and this 429 comes only after the file has been read.
+**Cost.** Fewer large files run at once, and a flagged file or a bulk of messages can get its 429 only after it has been read.
 
 **Not cured.** Nothing bounds the CPU time that admitted files need together. On crowded cores all can run out of time side by side, and are `PDNG`. A quiet bank paid throughout our runs, and all did within 4 s afterwards.
 

@@ -59,7 +59,7 @@ public final class Api {
 
     /// These make objects of each transaction, and a message is kept whole as well.
     private static final Map<String, Integer> MORE_COPIES =
-            Map.of("/v1/pacs.008", 8, "/v1/pacs.008/transactions", 8, "/v1/messages", 16);
+            Map.of(IsoRoutes.PAY, 8 + IsoRoutes.COPIES_FOR_KIN, "/v1/pacs.008/transactions", 8, "/v1/messages", 16);
 
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 

@@ -36,6 +36,10 @@ import meridian.server.http.Response;
 /// pacs.008 in and pacs.002 out.
 final class IsoRoutes {
     static final String XML = "application/xml";
+    static final String PAY = "/v1/pacs.008";
+
+    /// Charged by the head of such a call, so that only a flagged file can be refused after it has been read.
+    static final int COPIES_FOR_KIN = 12;
 
     /// About the least that a sound one takes in a body. An empty one takes a few bytes, and as much memory.
     private static final long BYTES_OF_A_TRANSACTION = 400;
@@ -48,7 +52,7 @@ final class IsoRoutes {
     private IsoRoutes() {}
 
     static void addTo(Api api) {
-        api.add("POST", "/v1/pacs.008", List.of(Scope.PAY), Set.of("await", "timeout_ms"), IsoRoutes::pay);
+        api.add("POST", PAY, List.of(Scope.PAY), Set.of("await", "timeout_ms"), IsoRoutes::pay);
         api.add(
                 "POST",
                 "/v1/pacs.008/transactions",
@@ -142,7 +146,10 @@ final class IsoRoutes {
         long kin = instructions.stream()
                 .mapToLong(each -> each.identity().kinToExpect())
                 .sum();
-        call.request().hold(kin * BYTES_OF_A_KIN);
+        long charged = call.request().path().equals(PAY)
+                ? (long) COPIES_FOR_KIN * call.request().body().length
+                : 0;
+        call.request().hold(kin * BYTES_OF_A_KIN - charged);
     }
 
     /// A bank may have joined a moment ago, or an agent been registered.

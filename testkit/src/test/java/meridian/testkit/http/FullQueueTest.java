@@ -65,7 +65,7 @@ class FullQueueTest {
             neighbours.resize(budget.totalBytes() - (8 << 20));
             assertEquals(200, ledger.asBank("B02", "/v1/report", null).status());
 
-            // Nine times its size would fit, but not the ids under which its originals are sought.
+            // Its head lets it in, but there is no room for all the ids under which its originals are sought.
             String bulk = pacs008(
                             "M",
                             Stream.generate(() -> transaction(randomUUID(), "B02-1", "B03-1", "0.01"))
@@ -73,7 +73,10 @@ class FullQueueTest {
                                     .toArray(String[]::new))
                     .replaceAll("<UETR>(.{30})[^<]*</UETR>", "<TxId>$1</TxId>")
                     .replaceAll("<IntrBkSttlmDt>[^<]*</IntrBkSttlmDt>", "");
-            neighbours.resize(budget.totalBytes() - 2L * 10 * bulk.length());
+            bulk = """
+                    <Envelope><AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02">
+                    <PssblDplct>true</PssblDplct></AppHdr>%s</Envelope>""".formatted(bulk);
+            neighbours.resize(budget.totalBytes() - 2L * 24 * bulk.length());
             assertEquals(429, ledger.asBank("B02", "/v1/pacs.008", bulk).status());
 
             neighbours.release();
