@@ -12,7 +12,7 @@
 
 Storing a height ahead, as a lease, would spare most syncs. It was not chosen: after a crash in an outage no node could prove that height.
 
-**What cannot be cured.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. The same holds for a disk that is wiped or rolled back. Only stopping payments on a hung disk would remove that case, so the gate waits one second and then lets answers pass until the disk is back.
+**What cannot be cured.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. The same holds for a disk that is wiped or rolled back. Only stopping payments on a hung disk would remove that case, so the gate waits one second and then lets answers pass until the disk is back. That is a choice, so it is a known issue, and `norDoesOneWhoseDiskHung…` is expected to fail.
 
 **Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page. A read at a new height, an answer from a COMMIT certificate and a spare's answer each wait for one sync, or two if one is under way. An early answer waits no longer.
 

@@ -13,6 +13,6 @@ only 9 to 14 were served in each run of under a minute.
 
 **Unexplained.** In the first of four such runs, no bank could pay from the moment that the reports began, though the gateway lived.
 Its logs were not kept. It had just taken 17 million transfers at twice the rate of the last run, so the nodes may have filled their
-shared 5 GB disk. The other runs had at least 1.1 GB left, and did not show it.
+shared 5 GB disk. The other runs had at least 1.1 GB left, and did not show it. A later one had 0.4 GB left after 12 million transfers, at 0.2 GB a million, so 17 million could not have fitted.
 
 **Tests.** `FullQueueTest.workCountsInTheBudgetForAsLongAsItLivesAndIsRefusedBeyondIt` and `GatewayCallsTest`.

@@ -108,6 +108,26 @@ class OwnFloorTest {
     }
 
     @Test
+    @KnownBug("the read went back")
+    void norDoesOneWhoseDiskHungUntilItLostPower() {
+        var given = new AtomicLong();
+        leaveTheStandbyBehind(() -> {
+            writer.holdHeightsUntil(new CompletableFuture<>());
+            await(writer.balance(alice.id(), 0));
+            given.set(await(writer.balance(alice.id(), 0)).height());
+            writer.cutPower();
+        });
+        writer.start();
+        consortium.runFor(ofSeconds(3));
+
+        var next = writer.balance(alice.id(), 1, true);
+        consortium.await("the read to end", next::isDone);
+
+        ExpectedFailure.promise(() -> assertTrue(
+                next.isCompletedExceptionally() || next.join().height() >= given.get(), "the read went back"));
+    }
+
+    @Test
     void noHeightIsGivenBeforeTheDiskHasIt() {
         consortium.runFor(ofSeconds(2));
         var disk = new CompletableFuture<Void>();
