@@ -8,9 +8,11 @@
 
 **Fix.** A long seal has a check of the `MsgId`. The payee's gateway keeps the identifiers and parties of each offer that is paid. A party that neither the directory nor that offer bears out leaves the return `PDNG`. Beside a short seal, a `TxId` with its date and agent must find the payment.
 
+**A slip.** An account was first the offer's if its number was. A model-run test named that number at another member id, in a verdict and in a return, and moved the wrong customer's money. The agent and the qualifiers now count, and the directory comes first.
+
 **Not chosen.** Holding every return with another `MsgId`. That held the return of a public Fedwire sample, whose UETR, `InstrId` and `EndToEndId` all fit. A copy under a new `MsgId` is the same payment and leaves no trace, so another `MsgId` is only a doubt, which those identifiers clear. Nor checks of the accounts in the seal. A node could test its guess at a customer.
 
-**What has no fix.** A short seal is a salted hash of the whole transaction, and a plain transfer has no identifiers at all. At a gateway without the offer, a true and a false `EndToEndId` then meet the same ledger. Holding both would stop every ordinary return of what 4.0.0 paid. So such a return is paid if nothing that is known contradicts it, and only to the account that paid.
+**What stays open, by choice.** A short seal is a salted hash of the whole transaction, and a plain transfer has no identifiers at all. At a gateway without the offer, a true and a false `EndToEndId` then meet the same ledger. Holding both would stop every ordinary return of what 4.0.0 paid. So such a return is paid if nothing that is known contradicts it, and only to the account that paid.
 
 **Cost.** Two bytes in a seal, and a logged row for each paid offer. A return that quotes an unlisted account must go to the gateway that had the offer, or leave the account out. A loss of power can lose the latest of those rows.
 

@@ -24,7 +24,7 @@ import meridian.gateway.iso.EarlierPayments;
 import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
-import meridian.protocol.agent.CutOver;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
@@ -201,11 +201,12 @@ final class Credits {
                 Reference.NONE);
     }
 
-    /// A ref covers only what a short seal keeps of its hash. From version 4 of the rules on, a credit needs the rest.
+    /// A ref covers only what a short seal keeps of its hash. On an upgraded ledger an honest gateway can still write
+    /// one at any time after the switch, if it has been paused or its offer has been open since.
     boolean hasAllOf(Reference seal, Fate fate) {
         if (!fate.isCredit() || Seal.hasWholeHashOf(seal, fate.seal())) return true;
-        CutOver fourth = gateway.agents().fourth();
-        return !fate.seal().isLongSeal() && (fate.isSealed() || fourth == null || fate.height() <= fourth.height());
+        return !fate.seal().isLongSeal()
+                && !FourthRules.holdUnder(gateway.genesis().rulesVersion());
     }
 
     /// Keeps what a receipt has shown, which the feed does not.

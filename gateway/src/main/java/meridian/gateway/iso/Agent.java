@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.roster.Bank;
@@ -63,6 +64,21 @@ public record Agent(String bic, String system, String memberId, String otherSche
     boolean addsNothingBy(Member member) {
         return member.id().equals("NOTPROVIDED")
                 || Identifiers.fullBic(member.id()).equals(bic);
+    }
+
+    /// Whether both give a BIC and those differ, or both give member ids and share none. They may be of one bank.
+    boolean differsFrom(Agent other) {
+        if (!bic.isEmpty() && !other.bic.isEmpty() && !bic.equals(other.bic)) return true;
+        return !memberIds().isEmpty()
+                && !other.memberIds().isEmpty()
+                && Collections.disjoint(memberIds(), other.memberIds());
+    }
+
+    private List<String> memberIds() {
+        return members().stream()
+                .filter(each -> !addsNothingBy(each))
+                .map(each -> each.id().replace(NAMED, ""))
+                .toList();
     }
 
     /// Its member ids as releases up to 3.0.0 read them.

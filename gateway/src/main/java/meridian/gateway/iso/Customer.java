@@ -26,8 +26,14 @@ public record Customer(Agent agent, boolean hasNoAgent, String iban, String numb
     boolean repeatsAccountOf(Customer original) {
         return Identifiers.compact(iban).equals(Identifiers.compact(original.iban))
                 && Content.normalised(number).equals(Content.normalised(original.number))
+                && mayBeAt(original.agent, original.qualifiers);
+    }
+
+    /// A number means something only at its agent, and with its qualifiers.
+    boolean mayBeAt(Agent its, List<String> itsQualifiers) {
+        return (number.isEmpty() || hasNoAgent || !agent.differsFrom(its))
                 && IntStream.range(0, qualifiers.size())
                         .allMatch(i ->
-                                qualifiers.get(i).isEmpty() || qualifiers.get(i).equals(original.qualifiers.get(i)));
+                                qualifiers.get(i).isEmpty() || qualifiers.get(i).equals(itsQualifiers.get(i)));
     }
 }

@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.util.List;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.protocol.wire.Reader;
@@ -13,20 +14,26 @@ import meridian.protocol.wire.Writer;
 public record Gist(String type, String messageId, References references, Party debtor, Party creditor)
         implements Writable {
     /// A [Customer], with the digest of its account.
-    public record Party(Agent agent, long account) implements Writable {
+    public record Party(Agent agent, long account, List<String> qualifiers) implements Writable {
         static Party of(Customer customer) {
-            return new Party(customer.agent(), customer.accountDigest());
+            return new Party(customer.agent(), customer.accountDigest(), customer.qualifiers());
         }
 
         static Party read(Reader in) {
-            return new Party(new Agent(text(in), text(in), text(in), text(in), text(in)), in.i64());
+            return new Party(
+                    new Agent(text(in), text(in), text(in), text(in), text(in)),
+                    in.i64(),
+                    in.list(in.remaining(), Gist::text));
         }
 
         @Override
         public void write(Writer out) {
             Stream.of(agent.bic(), agent.system(), agent.memberId(), agent.otherScheme(), agent.otherId())
                     .forEach(out::text);
-            out.i64(account);
+            out.i64(account)
+                    .list(qualifiers.stream()
+                            .<Writable>map(each -> to -> to.text(each))
+                            .toList());
         }
     }
 

@@ -74,7 +74,10 @@ public record ReturnParties(
             AccountId account, @Nullable Agent settling, Gist.@Nullable Party offered, Translator translator) {
         Optional<Obstacle> doubtAbout(Customer quoted, boolean mayBeAnyAgents) {
             AccountId named = accountOf(quoted, settling, account.bank(), translator);
-            boolean isAsOffered = offered != null && quoted.accountDigest() == offered.account();
+            boolean isAsOffered = offered != null
+                    && quoted.accountDigest() == offered.account()
+                    && quoted.mayBeAt(offered.agent(), offered.qualifiers())
+                    && (named == null || quoted.hasNoAgent() || quoted.agent().equals(offered.agent()));
             if (!isAsOffered && named != null && !named.equals(account))
                 return Optional.of(Obstacle.CONFLICTING_IDENTIFIERS);
             boolean hasItsAgent = mayBeAnyAgents

@@ -84,7 +84,10 @@ public record SystemVerdict(
         Router router = translator.router();
         AccountId spelled = router.inLedgerSpelling(named.number());
         if (spelled != null && spelled.bank() == bank) return spelled;
-        if (shown != null && repeatsAccountOf(offer)) return shown;
+        boolean hasAnotherAgent =
+                !named.hasNoAgent() && !named.agent().equals(offer.creditor().agent());
+        boolean isListedThere = hasAnotherAgent && router.accountOf(named, named.agent(), bank) != null;
+        if (shown != null && repeatsAccountOf(offer) && !isListedThere) return shown;
         // With no agent, a number may be the bank's own, or of the agent that the offer has.
         List<AccountId> found = Stream.of(
                         translator.agentOf(bank), offer.creditor().agent())

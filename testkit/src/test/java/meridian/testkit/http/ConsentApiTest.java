@@ -3,11 +3,13 @@ package meridian.testkit.http;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
+import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -153,6 +155,27 @@ class ConsentApiTest extends FollowUpsOverHttp {
         answers.put(naming("OrgnlTxRef", "Cdtr", account("B02-15")), "PDNG conflicting_identifiers");
         answers.put(tag("OrgnlTxRef", agent("CdtrAgt", "B77")), "PDNG unknown_bank");
         assertReturnsGet(answers, id);
+    }
+
+    @Test
+    void theSameNumberAtAnotherMemberIdIsAnotherAccount() throws Exception {
+        String rows = "member,991,B02,,\nmember,992,B02,,\naccount,55,B02-18,,991\naccount,55,B02-19,,992\n";
+        Files.writeString(directory, "type,identifier,target,system,agent\n" + rows);
+        assertEquals(
+                200, ledger.asBank("B01/operate", "/v1/directory/reload", "").status());
+        UUID id = randomUUID();
+        String sent = fresh("M", transaction(id, "B01-18", "B02-18", "3"))
+                .replace("B02-18", "55")
+                .replace(member("B02"), member("991"));
+        String other = tag("OrgnlTxRef", agent("CdtrAgt", "992") + tag("CdtrAcct", tag("Id", account("55"))));
+        assertEquals("ACSC", offerAndJudge(sent, id, verdict(id, "ACCP", other)));
+        assertEquals("1003.00", balance("B02-19"));
+
+        UUID second = randomUUID();
+        assertEquals(
+                "ACSC",
+                offerAndJudge(sent.replace(id.toString(), second.toString()), second, verdict(second, "ACCP", "")));
+        assertReturnsGet(Map.of(other, "PDNG conflicting_identifiers", other.replace("992", "991"), "ACSC"), second);
     }
 
     /// Sends one with each of these additions.

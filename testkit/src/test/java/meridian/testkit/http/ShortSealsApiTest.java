@@ -2,10 +2,12 @@ package meridian.testkit.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.UUID;
 import meridian.gateway.iso.Pacs008;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,5 +63,17 @@ class ShortSealsApiTest extends SealsApiTest {
         payAsTheFourthReleaseDid(id, 6);
         assertEquals("PDNG possible_duplicate", sendUnasked("B03", withoutUetr(withBothNames(id, "T-6", 6, "1"))));
         assertEquals("ACSC", sendUnasked("B03", withoutUetr(withBothNames(id, "T-7", 7, "1"))));
+    }
+
+    /// A short seal has no check of its identifiers, and a `TxId` with no date finds no other payment.
+    @Test
+    @KnownBug("but was: <ACSC>")
+    void aReturnIsNotPaidIfItsTxIdCannotBeCompared() throws Exception {
+        UUID id = randomUUID();
+        assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T-33", 33, "5")));
+
+        String status = send("B02", pacs004("M", part("R", tag("OrgnlTxId", "another") + quote(id), "1")));
+
+        promise(() -> assertEquals("PDNG conflicting_identifiers", status));
     }
 }
