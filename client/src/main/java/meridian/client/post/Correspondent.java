@@ -76,7 +76,9 @@ final class Correspondent {
 
     void repeat(Letter letter) {
         for (Line line : lines.values()) {
-            if (!line.isBehind()) line.send(letter);
+            if (line.isBehind()) continue;
+            letter.queuedNanos = loop.nanoTime();
+            line.send(letter);
         }
     }
 

@@ -11,10 +11,14 @@ public final class Letter {
     final long madeNanos;
     boolean isWithdrawn;
 
+    /// Since when it has waited to be acknowledged. A repeat begins anew.
+    long queuedNanos;
+
     Letter(byte[] bytes, long madeNanos) {
         if (bytes.length > MAX_BYTES) throw new IllegalArgumentException("a letter has at most 256 KiB");
         this.bytes = bytes;
         this.madeNanos = madeNanos;
+        queuedNanos = madeNanos;
     }
 
     int weight() {

@@ -85,7 +85,7 @@ public final class Line {
                                                 .getValue()
                                                 .letters
                                                 .getFirst()
-                                                .madeNanos)
+                                                .queuedNanos)
                         > BEHIND_NANOS;
     }
 

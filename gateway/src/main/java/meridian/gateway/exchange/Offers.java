@@ -76,6 +76,7 @@ final class Offers {
             new TreeSet<>(Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number));
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
     private final SequencedMap<Ticket.Ref, Long> sentNanos = new LinkedHashMap<>();
+    private final Map<Integer, PayeePace> paces = new HashMap<>();
     private long opened;
 
     Offers(Gateway gateway, Loop loop, Post post) {
@@ -108,7 +109,8 @@ final class Offers {
         long deadlineMs = draft.deadlineMs;
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(terms.payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
-        Letter letter = post.isBehind(terms.payee) ? null : post.ask(terms.payee, offer);
+        boolean isBehind = post.isBehind(terms.payee) || paceOf(terms).refuses(deadlineMs - nowMs(), runningMs());
+        Letter letter = isBehind ? null : post.ask(terms.payee, offer);
         if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
         var heard = new CompletableFuture<Heard>();
         add(terms, draft, letter, deadlineMs, new ArrayList<>(List.of(heard)));
@@ -136,6 +138,7 @@ final class Offers {
                 opened++,
                 waiting);
         open.put(terms.ref, made);
+        paceOf(terms).count(1);
         byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
         byEnd.add(made);
         sentNanos.put(terms.ref, loop.nanoTime());
@@ -147,6 +150,8 @@ final class Offers {
 
     void answered(Line from, SignedVerdict verdict) {
         Open offer = open.get(verdict.word().ref());
+        PayeePace pace = paces.get(from.bank());
+        if (offer == null && pace != null) pace.answeredLate();
         if (offer == null || offer.terms.payee != from.bank() || !isSignedBy(from.bank(), verdict)) return;
         // An acceptance that has lapsed on its way would only use up the id.
         if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
@@ -194,13 +199,24 @@ final class Offers {
         return verdict.isUnderItsStamp();
     }
 
+    private PayeePace paceOf(Terms offer) {
+        return paces.computeIfAbsent(offer.payee, _ -> new PayeePace());
+    }
+
+    private long runningMs() {
+        return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
+    }
+
     private void close(Open offer, Heard heard) {
+        if (heard instanceof Heard.Said) paceOf(offer.terms).answered(runningMs());
+        else paceOf(offer.terms).ranOut(runningMs());
         remove(offer);
         List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
     }
 
     private void remove(Open offer) {
         open.remove(offer.terms.ref);
+        paceOf(offer.terms).count(-1);
         byId.computeIfPresent(offer.terms.id, (_, all) -> all.remove(offer.terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
         sentNanos.remove(offer.terms.ref);

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,11 +17,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import meridian.gateway.exchange.Courier.Reach;
 import meridian.gateway.exchange.Delivery;
+import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.sdk.PaymentProof;
 import meridian.protocol.act.Change;
+import meridian.protocol.json.Json;
+import meridian.protocol.proof.Verifier;
+import meridian.protocol.wire.MalformedException;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.BankSystems;
@@ -34,7 +42,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /// Two participants send each other messages that need no verdict. Their systems go for minutes without an
 /// acknowledgement and leave dead polls behind, while gateways restart, clocks jump, a disk is lost and a restart
-/// ceremony is held. No system resends what it has heard to be final.
+/// ceremony is held. No system resends what it has heard to be final, be it from a pacs.028. In the end each proof must
+/// pass, and an accepted offer must be paid.
 class MessageSeedsTest {
     private static final int PAYER = 5;
     private static final int RECEIVER = 6;
@@ -59,6 +68,7 @@ class MessageSeedsTest {
         final Map<String, Runnable> open = new LinkedHashMap<>();
         final Set<String> owed = new TreeSet<>();
         final Set<String> acknowledged = new HashSet<>();
+        final Map<String, Pacs002.Entry> reports = new LinkedHashMap<>();
         boolean stores;
 
         Run(long seed) {
@@ -104,6 +114,53 @@ class MessageSeedsTest {
             assertTrue(owed.stream().anyMatch(each -> each.startsWith("pacs.004")), "no return was paid");
             owed.removeAll(acknowledged);
             assertEquals(Set.of(), owed, "these are lost");
+            // The last restart or wrong clock ends within this.
+            consortium.runFor(ofSeconds(10));
+            reports.forEach(this::assertProven);
+            assertAnAcceptedOfferIsPaid();
+        }
+
+        void assertProven(String message, Pacs002.Entry status) {
+            SimGateway gateway = consortium.bank(PAYER).gateway();
+            var receipt = gateway.core().receiptAt(status.height(), status.index(), Correspondents.LONG);
+            consortium.await("its receipt", receipt::isDone);
+            var file = Json.object()
+                    .put("format", PaymentProof.FORMAT)
+                    .put("message", message)
+                    .put("salt", status.servicerRef());
+            file.set(
+                    "receipt",
+                    Json.parse(Json.toBytes(receipt.join().toJson(consortium.genesis(), consortium.roster()))));
+            var verifier =
+                    new Verifier(consortium.genesis(), consortium.domain().scheme());
+            Path directory = Path.of("no-directory.csv");
+            assertEquals(
+                    status.verdict().status(),
+                    PaymentProof.verify(file, verifier, directory)
+                            .value()
+                            .status()
+                            .status());
+            file.put("message", message.replace("<Id>22<", "<Id>23<"));
+            assertThrows(MalformedException.class, () -> PaymentProof.verify(file, verifier, directory));
+        }
+
+        void assertAnAcceptedOfferIsPaid() {
+            var offer = new Offer(PAYER, Correspondents.offerOf(ROUNDS).id());
+            var statuses = new ArrayList<Pacs002.Entry>();
+            systems.send(
+                    gatewayOf(PAYER), offer, systems.pacs008(offer, RECEIVER, 1), Correspondents.LONG, statuses::add);
+            acceptAllAt(gatewayOf(RECEIVER), 0);
+            consortium.await("its status", () -> !statuses.isEmpty());
+            assertEquals(Verdict.PAID, statuses.getFirst().verdict());
+        }
+
+        void acceptAllAt(SimGateway gateway, long ack) {
+            systems.poll(gateway, ack, ROUND, page -> {
+                for (Delivery each : page.messages()) {
+                    if (each instanceof Delivery.Offered offered) systems.judge(gateway, offered.ticket(), "");
+                }
+                acceptAllAt(gateway, page.ack());
+            });
         }
 
         void work() {
@@ -120,6 +177,7 @@ class MessageSeedsTest {
             open.put(
                     name,
                     () -> systems.send(gatewayOf(PAYER), offer, xml, ROUND, status -> {
+                        if (!status.verdict().status().equals("PDNG")) reports.put(xml, status);
                         if (isNewlyPaid(name, status.verdict(), "pacs.009", id)) giveBack(offer);
                     }));
         }
@@ -128,11 +186,14 @@ class MessageSeedsTest {
             String name = "return of " + original.id();
             var part = new Part(RECEIVER, original, "R", 1);
             var ids = new ArrayList<UUID>();
-            open.put(
-                    name,
-                    () -> ids.add(systems.giveBack(gatewayOf(RECEIVER), part, ROUND, verdict -> {
-                        var _ = isNewlyPaid(name, verdict, "pacs.004", ids.getFirst());
-                    })));
+            Consumer<Verdict> heard = verdict -> {
+                var _ = isNewlyPaid(name, verdict, "pacs.004", ids.getFirst());
+            };
+            open.put(name, () -> {
+                SimGateway gateway = gatewayOf(RECEIVER);
+                ids.add(systems.giveBack(gateway, part, ROUND, heard));
+                systems.askStatus(gateway, part, ROUND, heard);
+            });
         }
 
         boolean isNewlyPaid(String name, Verdict verdict, String type, UUID id) {

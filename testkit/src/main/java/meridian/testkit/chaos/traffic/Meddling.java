@@ -96,8 +96,9 @@ final class Meddling {
             heard.add(askAsPayee(id));
             SentOffer sent = sending.get();
             if (!isListed) sent.recordWith(inbox, false);
-            heard.addAll(List.of(askAsPayee(id), proven(sent)));
+            heard.add(askAsPayee(id));
             heard.removeIf("PDNG"::equals);
+            heard.add(proven(sent));
             for (String status : heard)
                 payer.teller().recorder().expect(Promise.BANKS_AGREE, "a status of " + id, sent.status(), status);
             return sent.isPaid();
