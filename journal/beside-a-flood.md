@@ -93,3 +93,9 @@ A review of the hold found three more gaps, by reading only:
 - A chunked body counts as 16 KiB whatever its size, so a flood of large chunked writes is not noticed.
 - A neighbour whose writes are all over 16 KiB is not given way to.
 - The pace changes only after 20 small writes. So beside a neighbour that pays every 4 s, it rises from 4 MiB/s by at most a tenth in 80 s.
+
+## The six misses beside other clusters
+
+The drills compare the p99 of two spans of 10 s. To see what a busy machine does to that ratio, one bank paid 250 a second at four members with no neighbour at all,
+at a load average of about 200 on 32 cores. Twelve spans in a row had a p99 of 61, 157, 132, 103, 65, 67, 35, 55, 109, 560, 53 and 68 ms. So one span had 5.1 times
+the last one's, and four of eleven had over 1.5 times. Other clusters are thus enough to cause misses of that size, and these drills mean something only on cores of their own.

@@ -13,3 +13,9 @@
 | `export balances` gave up early | [In the product](export-gives-up-early.md) |
 
 To find more [stale counts](test-read-a-stale-count.md), the 207 tests over HTTP ran once on a build that publishes a gateway's status 300 ms late. One failed, in `FailedBankTest`. That build lets an old status overwrite `stopped`, which the real one cannot.
+
+## Four tests that each failed once under load
+
+`MessageKindsApiTest`, `QuietRestartTest`, `RefusedSeatsTest` and the moves of `RunAgainTest` were to run 50 times, and there was time for nine. Eight rounds passed, at load averages of
+56 to 195 on 32 cores. During the ninth the machine ran out of memory, and its load average passed 1,200. A move then failed, since its node was not serving after the command's 120 s.
+In the tenth, which was stopped, even `/health` went unanswered for 90 s. The first failures came at a load average over 400, so a starved start fits them, but that is not shown.

@@ -51,7 +51,8 @@ class InboxApiTest extends MessagesOverHttp {
     }
 
     /// The limit is a minute here, so that a slow machine fails no test.
-    private static String endingIn(Duration left, String transaction) {
+    private String endingIn(Duration left, String transaction) throws Exception {
+        ledger.awaitServing(GATEWAY);
         return stamped(Instant.now().minusSeconds(60).plus(left), transaction);
     }
 

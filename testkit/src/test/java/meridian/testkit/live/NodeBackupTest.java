@@ -33,7 +33,9 @@ class NodeBackupTest {
             assertArrayEquals(blocks, Files.readAllBytes(backup.resolve(FIRST_SEGMENT)));
             cluster.run("start core-3").succeeded();
 
-            String balances = cluster.run("export balances --node core-1").succeeded();
+            String paid = cluster.get("B01", "/v1/ledger").text("as_of");
+            String balances =
+                    cluster.run("export balances --node core-1 --from", paid).succeeded();
             eventually(
                     "it has caught up",
                     () -> balances.equals(
