@@ -51,3 +51,18 @@ on a transfer. `verify` and `verify-message` have the genesis, so they could ref
 | An index of 4.0.0 with a horizon cannot be checked locally | Its counts and hashes, which agree after the loss. It is rebuilt, so nothing pays twice |
 | A flood from its own address drives out a newcomer | Other orders of eviction. The flood can imitate whatever is favoured |
 | A ceremony cannot name a bank that no signer's node saw | No report holds its name |
+
+## A second review
+
+Another model-run review read the arguments that came with the later fixes. It too built nothing.
+
+| Claim | Outcome |
+|---|---|
+| A return of a payment from before the switch is paid though its `TxId` does not fit | **A choice.** It could stay `PDNG` until it drops that `TxId` or gives its date and agent. That would hold honest returns too |
+| An `own_floor` read can go back after a disk that hung until the gateway's end | **A choice.** The gateway could answer `pending` while its disk hangs, as it does once that fails. For a wiped or rolled-back disk it is not refuted |
+| A copy of what 4.0.0 paid that trades an identifier and has a new stamp, and a wrong `MsgId` beside an identifier that fits | Choices, as their arguments say |
+| A plain reference can read as a seal before the switch | Not refuted. Telling only of offers that the gateway remembers would lose true credits |
+| [Five of the old committee wait](bugs/outage-inside-a-swap.md) after an outage inside a swap | Not refuted. A watcher or standby as a witness of the handover may be down or lie, so it adds a condition and removes none |
+| [A liar can end one view in 55 s](bugs/one-word-ends-views.md) | Not refuted. Demanding its signed NULLIFY as proof fails, since a liar can sign one |
+| [Two votes on which nobody acted go unproved](bugs/flood-hides-a-pair.md) | Not refuted. Storing each statement first narrows the second case, and a power loss before the sync leaves it |
+| [A node with a small disk stops](bugs/disk-fills.md) | Not refuted. Pruning by default would drop blocks that nobody has pledged. But f liars can make all go by the smallest honest member's disk |
