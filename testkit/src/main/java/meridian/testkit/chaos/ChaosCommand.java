@@ -55,6 +55,11 @@ public final class ChaosCommand implements Subcommand {
                     + " the check of the faults, and creating 'stop' ends the traffic early.")
     boolean outsideFaults;
 
+    @Option(
+            names = "--from-listening",
+            description = "Count the 10 s to resume from when restarted processes listen, not from their start.")
+    boolean fromListening;
+
     @Option(names = "--compare", paramLabel = "N", description = "Compare only N nodes' exports (default: all).")
     int nodesCompared = Integer.MAX_VALUE;
 
@@ -70,7 +75,7 @@ public final class ChaosCommand implements Subcommand {
     public Integer call() throws IOException, InterruptedException {
         RecordFolder folder = recorded == null ? record() : new RecordFolder(recorded);
         Terminal.note("Checking the record in " + folder.dir());
-        Verdict verdict = Verdict.on(folder);
+        Verdict verdict = Verdict.on(folder, fromListening);
         verdict.report().forEach(Terminal.out()::println);
         if (verdict.broken().isEmpty()) return 0;
         throw new CommandFailure("the record in " + folder.dir() + " breaks promises: " + verdict.broken());

@@ -8,11 +8,14 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Basis;
 import meridian.protocol.operation.AccountId;
@@ -38,20 +41,28 @@ final class Sample {
     static final List<String> FOUNDERS = List.of("core-1", "core-2", "core-3", "core-4");
     static final List<String> SUCCESSORS = List.of("standby-1", "core-2", "core-3", "core-4");
 
-    private static final long[] ACCOUNTS = {AccountId.key(0, 1), AccountId.key(0, 2), AccountId.key(0, 3)};
-
     record Row(long height, int index, int serial, Status status) {}
 
-    final Plan plan = new Plan(header(true), new AccountDirectory(ACCOUNTS, 1));
+    final Plan plan;
     final List<Event> events = new ArrayList<>();
     final List<Row> rows = new ArrayList<>();
     long openingMinorUnits = 100_000_000;
     long mintedMinorUnits;
+    boolean excusesStartups;
+    UnaryOperator<String> onExport = line -> line;
+    private final List<String> banks;
+    private final long[] accounts;
     private final List<String> outsideFaults = new ArrayList<>();
     private final List<String> orderLines = new ArrayList<>();
     private boolean injectsFaults = true;
 
-    Sample() {
+    /// Only the first of the banks pays.
+    Sample(String... banks) {
+        this.banks = List.of(banks);
+        accounts = IntStream.range(0, 3 * banks.length)
+                .mapToLong(i -> AccountId.key(i / 3, i % 3 + 1))
+                .toArray();
+        plan = new Plan(header(true), new AccountDirectory(accounts, banks.length));
         for (int serial = 0; serial < 3; serial++) rows.add(new Row(10, serial, serial, Status.APPLIED));
         rows.add(new Row(20, 0, 4, Status.APPLIED));
         rows.add(new Row(30, 0, 5, Status.APPLIED));
@@ -69,9 +80,16 @@ final class Sample {
         events.add(new Event.Export(28 * SECOND, "core-3", RecordFolder.TRANSFERS, "same"));
     }
 
-    private static Header header(boolean injectsFaults) {
-        return new Header(
-                Header.VERSION, 1, 77, 0, 0, injectsFaults, List.of("B01"), List.of(List.of("gateway-1")), "EUR", 2);
+    private Header header(boolean injectsFaults) {
+        var gateways = Collections.nCopies(banks.size(), List.of("gateway-1"));
+        return new Header(Header.VERSION, 1, 77, 0, 0, injectsFaults, banks, gateways, "EUR", 2);
+    }
+
+    /// The second bank, which is owed no service, gets an empty page of its feed as of this height.
+    void readAsAnotherBank(int second, long height) {
+
+        events.add(new Event.Excuse(27 * SECOND, 0, List.of(1)));
+        events.add(new Event.FeedPage(second * SECOND + 1, second * SECOND, 1, 1, 9, height, 0));
     }
 
     /// Makes it the record of a run that was not told of its outage.
@@ -109,8 +127,8 @@ final class Sample {
 
     /// A read of the first account, which is wrong by `errorMinorUnits`.
     void readBalance(int second, long height, long errorMinorUnits) {
-        long balance = balancesAt(height).getOrDefault(ACCOUNTS[0], 0L) + errorMinorUnits;
-        events.add(new Event.BalanceRead(second * SECOND + 1, second * SECOND, 0, 0, height, ACCOUNTS[0], balance));
+        long balance = balancesAt(height).getOrDefault(accounts[0], 0L) + errorMinorUnits;
+        events.add(new Event.BalanceRead(second * SECOND + 1, second * SECOND, 0, 0, height, accounts[0], balance));
     }
 
     /// A statement of these heights that lists these rows.
@@ -152,7 +170,7 @@ final class Sample {
 
     /// Pays the first order at this height. It moves nothing, so that no balance has to follow.
     void payOrder(long height) {
-        String account = plan.spell(ACCOUNTS[0]);
+        String account = plan.spell(accounts[0]);
         orderLines.add("%d,0,%s,%s,%s,0.01,applied,".formatted(height, new UUID(1, height), account, account));
     }
 
@@ -170,20 +188,20 @@ final class Sample {
             events.forEach(event -> recorder.add(_ -> event));
         }
         Map<Long, Long> closing = balancesAt(Long.MAX_VALUE);
-        closing.merge(ACCOUNTS[0], mintedMinorUnits, Long::sum);
+        closing.merge(accounts[0], mintedMinorUnits, Long::sum);
         save(folder, RecordFolder.OPENING, linesOf(balancesAt(0)));
         save(folder, RecordFolder.CLOSING, linesOf(closing));
         save(
                 folder,
                 RecordFolder.TRANSFERS,
-                Stream.concat(rows.stream().map(this::lineOf), orderLines.stream())
+                Stream.concat(rows.stream().map(this::lineOf).map(onExport), orderLines.stream())
                         .toList());
-        return Verdict.on(folder);
+        return Verdict.on(folder, excusesStartups);
     }
 
     private Map<Long, Long> balancesAt(long height) {
         var balances = new TreeMap<Long, Long>();
-        for (long account : ACCOUNTS) balances.put(account, openingMinorUnits);
+        for (long account : accounts) balances.put(account, openingMinorUnits);
         for (Row row : rows) {
             if (row.height() > height || row.status() != Status.APPLIED) continue;
             Plan.Transfer transfer = plan.transfer(0, row.serial());

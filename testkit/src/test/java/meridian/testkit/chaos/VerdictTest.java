@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// Each test doctors a sound record in one way, and expects exactly the promise that this breaks.
 class VerdictTest {
-    private final Sample run = new Sample();
+    private Sample run = new Sample("B01");
     private final Path dir;
 
     VerdictTest(@TempDir Path dir) {
@@ -221,6 +222,15 @@ class VerdictTest {
     void aReadBelowAnEarlierAnswerIsFound() throws IOException {
         run.readBalance(23, 19, 0);
         assertBreaks(Promise.READS_ADVANCE);
+    }
+
+    @Test
+    void aReadBelowAnotherBanksAnswerIsFound() throws IOException {
+        run = new Sample("B01", "B02");
+        run.readAsAnotherBank(21, 19);
+        assertBreaks();
+        run.readAsAnotherBank(23, 19);
+        assertBreaks(Promise.READS_CURRENT);
     }
 
     @Test
@@ -414,6 +424,36 @@ class VerdictTest {
         run.events.add(new Event.Excuse(11 * SECOND, 3 * SECOND, List.of(0)));
         run.write(16, Call.REPEAT, new Span(0, 3, Status.APPLIED, "", 10, 0, true, Basis.COMMIT));
         assertBreaks(Promise.SERVICE_RESUMES);
+    }
+
+    @Test
+    void theTenSecondsIncludeTheStartOfProcessesUnlessThatIsExcused() throws IOException {
+        run.forget(20);
+        run.events.add(new Event.Excuse(11 * SECOND, 3 * SECOND, List.of(0)));
+        run.events.add(new Event.Startup(15 * SECOND, 11 * SECOND));
+        assertBreaks(Promise.SERVICE_RESUMES);
+        run.excusesStartups = true;
+        assertBreaks();
+    }
+
+    @Test
+    void aWriteThatIsTakenOverThreeSecondsIntoAnOutageIsFound() throws IOException {
+        run.write(6, Call.SEND, Span.open(6, 1, Status.PENDING));
+        assertBreaks();
+        run.write(7, Call.SEND, Span.open(7, 1, Status.PENDING));
+        assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
+    }
+
+    @Test
+    void anExportThatGoesBackIsFound() throws IOException {
+        Collections.swap(run.rows, 0, 1);
+        assertBreaks(Promise.NOT_REORDERED);
+    }
+
+    @Test
+    void aTransferOnOtherTermsThanWereSentIsFound() throws IOException {
+        run.onExport = line -> line.replaceFirst("[^,]+,applied", "0.01,applied");
+        assertBreaks(Promise.NOT_LOST, Promise.NO_OVERDRAFT);
     }
 
     @Test

@@ -20,8 +20,11 @@ final class Service {
     private static final long RESUME_MICROS = 10_000_000;
     private static final long NOTICEABLE_MICROS = 1_000_000;
 
-    /// Gateways are documented to refuse after 2 s. The rest is for a machine under load.
-    private static final long REFUSAL_MICROS = 5_000_000;
+    /// The promised 2 s, and 1 s for a gateway to hear of the last certificate: see journal/bugs/refusal-comes-late.md.
+    private static final long REFUSAL_MICROS = 3_000_000;
+
+    /// A loaded gateway may still be handing out certificates this far into an outage. The time counts from its last.
+    private static final long DRAIN_MICROS = 2_000_000;
 
     private static final int GAPS_SHOWN = 25;
     private static final int ALL_BANKS = -1;
@@ -69,6 +72,11 @@ final class Service {
             stall = new Gap(ALL_BANKS, at - late, at);
     }
 
+    void excuse(Event.Startup startup) {
+        List<Integer> all = IntStream.range(0, heights.length).boxed().toList();
+        excuses.add(new Event.Excuse(startup.atMicros(), startup.fromMicros(), all));
+    }
+
     void accept(Event event) {
         if (hasEnded) return;
         if (event instanceof Event.End) {
@@ -93,7 +101,9 @@ final class Service {
     private void checkRefused(Event.Write write, Event.Outage outage) {
         if (write.sentMicros() < outage.fromMicros() || write.atMicros() > outage.atMicros()) return;
         if (!outage.banks().contains(write.bank())) return;
-        boolean isNoticed = write.sentMicros() > outage.fromMicros() + REFUSAL_MICROS;
+        long silentMicros =
+                Math.clamp(servedMicros[write.bank()], outage.fromMicros(), outage.fromMicros() + DRAIN_MICROS);
+        boolean isNoticed = write.sentMicros() > silentMicros + REFUSAL_MICROS;
         for (Span span : write.answers()) {
             boolean isLate = isNoticed && span.status() == Status.PENDING && !areCancelled(write.bank(), span);
             findings.require(

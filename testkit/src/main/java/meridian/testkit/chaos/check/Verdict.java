@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import meridian.cli.csv.Spellings;
+import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Header;
 import meridian.testkit.chaos.history.OutsideFault;
 import meridian.testkit.chaos.history.Plan;
@@ -15,7 +16,9 @@ import meridian.testkit.load.check.Balances;
 /// The promises that a record shows to be broken, and a report in words.
 public record Verdict(Set<Promise> broken, List<String> report) {
     /// Reads the events, then the ledger, then the events again, so that none of them has to fit in memory.
-    public static Verdict on(RecordFolder folder) throws IOException {
+    ///
+    /// @param excusesStartups whether service is owed only once restarted processes listen
+    public static Verdict on(RecordFolder folder, boolean excusesStartups) throws IOException {
         Header header = folder.header();
         var spellings = new Spellings(header.currency(), header.decimals(), header.banks());
         Balances opening = folder.balances(RecordFolder.OPENING, spellings);
@@ -32,6 +35,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         folder.readEvents(event -> {
             sent.accept(event);
             service.learn(event);
+            if (excusesStartups && event instanceof Event.Startup startup) service.excuse(startup);
             listings.learn(event);
             reports.learn(event);
             nodes.accept(event);

@@ -120,8 +120,7 @@ public final class Nemesis {
                 .filter(victim -> committee.contains(victim.name()))
                 .count();
         if (stopped > f) recorder.add(at -> new Event.Outage(at, stoppedMicros, banksOf(_ -> true)));
-        levers.heal(some(victims, victims.size() - f));
-        excuse(fromMicros, _ -> true);
+        returnQuorum(fromMicros, some(victims, victims.size() - f));
         sleep(11_000, 12_000);
     }
 
@@ -129,10 +128,10 @@ public final class Nemesis {
         long fromMicros = recorder.nowMicros();
         levers.kill(cluster.processes());
         for (Entry process : cluster.processes()) levers.keepCopy(process);
-        // The others start afterwards, so that waiting for them excuses nothing.
-        levers.heal(Stream.concat(members.stream(), cluster.gatewayProcesses().stream())
-                .toList());
-        excuse(fromMicros, _ -> true);
+        returnQuorum(
+                fromMicros,
+                Stream.concat(members.stream(), cluster.gatewayProcesses().stream())
+                        .toList());
     }
 
     /// A blackout while banks hold early answers whose blocks are final nowhere, which a plain one seldom meets.
@@ -154,10 +153,11 @@ public final class Nemesis {
         levers.kill(cluster.processes());
         for (Entry member : faulty.subList(cheats.size(), f)) levers.wipe(member);
         // Standbys too, since the cheat's seat may be passing to one.
-        levers.heal(cluster.processes().stream()
-                .filter(process -> process.kind() != ProcessKind.WATCHER)
-                .toList());
-        excuse(fromMicros, _ -> true);
+        returnQuorum(
+                fromMicros,
+                cluster.processes().stream()
+                        .filter(process -> process.kind() != ProcessKind.WATCHER)
+                        .toList());
         levers.healAll();
         for (Entry cheat : cheats) lookout.awaitCaught(cheat);
     }
@@ -193,8 +193,7 @@ public final class Nemesis {
                 .toList();
         long fromMicros = recorder.nowMicros();
         levers.kill(others);
-        levers.heal(others);
-        excuse(fromMicros, _ -> true);
+        returnQuorum(fromMicros, others);
         sleep(11_000, 12_000);
     }
 
@@ -362,6 +361,14 @@ public final class Nemesis {
         standbys = followers.stream()
                 .filter(node -> survey.roleOf(node).equals("standby"))
                 .count();
+    }
+
+    /// Service is owed from the command that starts them, so their start-up counts.
+    private void returnQuorum(long lostMicros, List<Entry> returning) throws IOException, InterruptedException {
+        long commandedMicros = recorder.nowMicros();
+        excuse(lostMicros, _ -> true);
+        levers.heal(returning);
+        recorder.add(at -> new Event.Startup(at, commandedMicros));
     }
 
     private void excuse(long fromMicros, Predicate<Entry> harmed) {

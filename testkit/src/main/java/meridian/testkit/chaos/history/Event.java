@@ -133,6 +133,9 @@ public sealed interface Event {
     /// These banks were owed no service in this period, for lack of a quorum or of their gateway.
     record Excuse(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
+    /// A quorum returned: from the command that started or healed its processes, until they listened.
+    record Startup(long atMicros, long fromMicros) implements Event {}
+
     /// Throughout this period, these banks' gateways ran and certainly could not reach a quorum.
     record Outage(long atMicros, long fromMicros, List<Integer> banks) implements Event {}
 
