@@ -93,8 +93,10 @@ final class SnapshotSchedule {
         long workByNextTick = work + (work - tickedWork);
         tickedWork = work;
         if (work - frozenWork < putOff * unit) return false;
+        if (role == Role.CORE && awaitsItsFirst()) return true;
         // Near the top rate, letting one tick pass would double a member's replay.
-        if (role == Role.CORE && (blocks >= mostBlocks || workByNextTick - frozenWork > part * 5 / 4)) return true;
+        if (role == Role.CORE && (blocks >= mostBlocks || workByNextTick - frozenWork > membersPart() * 5 / 4))
+            return true;
         return (work / unit(role) + place) / spacing(role) > (frozenWork / unit(role) + place) / spacing(role);
     }
 
@@ -110,6 +112,17 @@ final class SnapshotSchedule {
     void taken(long work) {
         frozenWork = work;
         blocks = 0;
+    }
+
+    /// Without a snapshot a restart opens the genesis and replays everything, and no changes can be stored. A small
+    /// state opens quickly, and gets its first one after little work in any case.
+    private boolean awaitsItsFirst() {
+        return frozenWork == 0 && part > leastPart;
+    }
+
+    /// Changes cost what the traffic does, so a large state is no reason to leave a member more to replay.
+    private long membersPart() {
+        return isOfChanges ? Math.min(part, leastPart) : part;
     }
 
     private long ticksUpTo(long ledgerMillis, Role role) {

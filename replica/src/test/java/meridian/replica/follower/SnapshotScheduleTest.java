@@ -70,6 +70,23 @@ class SnapshotScheduleTest {
         }
     }
 
+    @Test
+    void aMemberWithoutASnapshotTakesOneAtOnce() {
+        schedule.restored(0, 0);
+
+        assertTrue(isDue(50, 10_000));
+        schedule.taken(50);
+        assertFalse(isDue(100, 20_000));
+    }
+
+    /// On a crowded host, 20,000 transfers a second come in 16 blocks.
+    @Test
+    void fewAndLargeBlocksLeaveAMemberOnlySecondsToReplay() {
+        Hour hour = anHourOf(SnapshotSchedule.ofChanges(UNIT, 15_360_000), 62, 1250 + 10 * 4 + 50);
+
+        assertTrue(hour.mostBlocks() * 62 <= 4100, hour.toString());
+    }
+
     private record Hour(int snapshots, long mostBlocks) {}
 
     private static SnapshotSchedule largeLedger() {
@@ -77,7 +94,7 @@ class SnapshotScheduleTest {
     }
 
     private static Hour anHourOf(SnapshotSchedule schedule, long millisPerBlock, long workPerBlock) {
-        schedule.restored(0, 0);
+        schedule.restored(1, 0); // It has its first.
         int snapshots = 0;
         long sinceSnapshot = 0;
         long most = 0;

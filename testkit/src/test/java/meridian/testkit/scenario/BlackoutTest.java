@@ -39,6 +39,29 @@ class BlackoutTest {
         Plots.assertServes(afterABlackout(12 * USUAL_WORK, 24));
     }
 
+    @Test
+    void aLargeLedgerHasASnapshotFromItsFirstSeconds() {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(4)
+                .banks(2)
+                .idleAccounts(1_300_000)
+                .tuned(tuning -> tuning.with(tuning.follower()
+                        .withSizes(USUAL_WORK, FollowerSettings.defaults().chunkLevel(), 16 << 10)))
+                .start();
+        Plots.assertServes(consortium);
+        var deadline = consortium.within(Plots.PROMISED);
+        for (var member : consortium.members()) {
+            deadline.await(
+                    member + " to have a snapshot",
+                    () -> !member.replica().follower().snapshots().offers().isEmpty());
+        }
+
+        consortium.members().forEach(Host::cutPower);
+        consortium.members().forEach(Host::start);
+
+        Plots.assertServes(consortium);
+    }
+
     /// Without one it restarts from its genesis, which is far slower with many accounts. That time is not simulated.
     @Test
     @KnownBug("it has no snapshot")
