@@ -8,6 +8,8 @@
 
 **Fix.** With `--follow` it asks for a quarter of a second's work. The SDK's `inbox` takes a limit, as the HTTP call does.
 
+**Still open.** That is not the only cause. With the fix, one such run paid two of the ten.
+
 **Not chosen.** Sizing pages in the gateway. It cannot tell a slow system from one that sleeps between polls, which smaller pages would starve.
 
 Offers also ran out around a payee's restart. Those had to wait 3 s for a new writer, and needed a proof under 1.2 s old, until [acceptances went on the ledger](needless-silence.md#the-lease-of-an-acceptance).
