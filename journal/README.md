@@ -170,6 +170,7 @@ The notes on [bugs](bugs/README.md) have their own index.
 ## The fixes of 5.0.0
 
 - [copies-by-name](copies-by-name.md): One rule for copies.
+- [quorum-first](quorum-first.md): Where a restart spends its CPU, and an order of starts that was not kept.
 - [refuting-the-limits](refuting-the-limits.md): Refuting the limits.
 - [second-gate](second-gate.md): The gate to version 4 of the rules.
 - [whole-index](whole-index.md): An index that is known to be whole.

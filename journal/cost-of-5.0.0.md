@@ -12,3 +12,17 @@ and then timed `up` after `down`. Both builds held both rates, with no answer wr
 
 Other tenants took the host's cores in the first two pairs, and more from 4.0.0. In the quiet third pair the waits are alike.
 **The restart took 0.9 s longer in every pair.** Its cause was not looked for. Neither build's highest rate was measured.
+
+## With the later fixes
+
+The same runs, with 568a318c. Both builds again held both rates, with no answer wrong or missing.
+
+| | 4.0.0 | 568a318c |
+|---|---|---|
+| Transfers, p99 in ms | 26, 18, 18 | 21, 19, 19 |
+| Messages, median in ms | 18, 17, 18 | 47, 43, 45 |
+| Messages, p99 in ms | 39, 31, 35 | 125, 122, 122 |
+| `up` after `down`, in s | 7.1, 7.0, 7.0 | 9.0, 7.1, 8.0 |
+
+**A message takes two and a half times as long.** An acceptance now takes a round of consensus of its own, and waits for the feed to reach it.
+Each build ran its own `bench`, and the newer one turns to a second gateway later. Other tenants took some cores in the first pair.

@@ -345,15 +345,21 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 ## Found in 4.0.0, and in the fixes of 5.0.0
 
 - [abandoned-messages](abandoned-messages.md): Abandoning a branch dropped waiting messages.
+- [absent-node-meets-a-reused-epoch](absent-node-meets-a-reused-epoch.md): An absent node never followed a restart, and named honest members in an alarm.
+- [acceptance-outruns-the-feed](acceptance-outruns-the-feed.md): An offer was accepted just after its payment had been credited unasked.
 - [acknowledged-credit-again](acknowledged-credit-again.md): An acknowledged `ACSC` came again.
 - [alike-keys](alike-keys.md): One participant stopped all payments with keys of one hash code.
 - [any-bank-read-all-transfers](any-bank-read-all-transfers.md): Any participant could read every bank's transfers.
+- [audit-of-a-voided-branch](audit-of-a-voided-branch.md): `audit` called a voided branch sound.
 - [audit-passes-doctored-outcomes](audit-passes-doctored-outcomes.md): `audit` and `node restore` accepted a history with doctored outcomes.
+- [backup-with-a-gap-unproved](backup-with-a-gap-unproved.md): `check-backup` and `restore` accepted made-up blocks below a gap.
 - [bad-sector-stops-a-node](bad-sector-stops-a-node.md): One unreadable sector among old blocks stopped a node at every start.
 - [bytes-of-another-bank](bytes-of-another-bank.md): The SDK's bulk form debited an account that nobody had named.
 - [cent-ends-a-payment](cent-ends-a-payment.md): A third bank's cent had a payment rejected.
+- [cent-hid-a-credit](cent-hid-a-credit.md): A third bank's cent hid a credit.
 - [ceremony-overlooks-a-shrink](ceremony-overlooks-a-shrink.md): After a shrink, a ceremony left two committees certifying.
 - [ceremony-seats-one-bank](ceremony-seats-one-bank.md): A ceremony seated a committee of one without a word.
+- [checks-that-could-not-fail](checks-that-could-not-fail.md): Drills and checks that could not fail.
 - [clock-deleted-messages](clock-deleted-messages.md): A clock that jumped deleted waiting messages.
 - [commands-in-a-renewal](commands-in-a-renewal.md): With `client_ca`, commands failed halfway through a renewal.
 - [commands-try-one-address](commands-try-one-address.md): Commands tried only a name's first address.
@@ -362,7 +368,12 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [copy-accepted-before-its-original](copy-accepted-before-its-original.md): An original that awaited its verdict paid beside its copy.
 - [copy-gains-a-bic](copy-gains-a-bic.md): A copy that gave its agent a first identifier paid again.
 - [copy-hidden-by-its-neighbour](copy-hidden-by-its-neighbour.md): A copy in a bulk paid again beside a neighbour.
+- [copy-in-a-crowd](copy-in-a-crowd.md): A copy paid again beside a like neighbour, and an old command's neighbour was rejected.
 - [copy-loses-its-uetr](copy-loses-its-uetr.md): A copy that had lost its UETR paid again.
+- [copy-of-a-retry](copy-of-a-retry.md): Before the switch, a copy of a retry paid again.
+- [copy-of-an-earlier-release](copy-of-an-earlier-release.md): A copy of what 4.0.0 paid was paid again once it had lost an identifier.
+- [copy-trades-its-agents-identifier](copy-trades-its-agents-identifier.md): A copy paid again if it gave a member id for a BIC.
+- [credit-that-the-feed-lacked](credit-that-the-feed-lacked.md): A benchmark saw a credit that the feed lacked, and left early answers unconfirmed.
 - [cut-from-the-standbys](cut-from-the-standbys.md): A bank that reached no standby got no messages.
 - [cut-index](cut-index.md): An index whose list of files was cut paid ids twice.
 - [damage-ignores-backup](damage-ignores-backup.md): A damaged index was rebuilt from the whole chain, beside a sound backup.
@@ -370,12 +381,16 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [damaged-list-backed-up](damaged-list-backed-up.md): A damaged `MANIFEST` was backed up.
 - [damaged-message-sent](damaged-message-sent.md): A recall that was damaged on disk was sent.
 - [delivered-to-nobody](delivered-to-nobody.md): A recall was `delivered` to a closed connection.
+- [documents-that-swell](documents-that-swell.md): A small document ended or stalled a gateway process.
 - [drafted-return-breaks-the-schema](drafted-return-breaks-the-schema.md): A drafted return broke its schema.
 - [duplicate-after-the-weekend](duplicate-after-the-weekend.md): A flagged duplicate paid again two to five days after the cut-over.
 - [duties-wait-for-the-slowest-bank](duties-wait-for-the-slowest-bank.md): No planned stop while one bank of a process was being restored.
+- [equally-slow-disks](equally-slow-disks.md): With equally slow disks, members were swapped out in turn.
 - [expired-client-authority](expired-client-authority.md): An expired `client_ca` still vouched for callers.
 - [expired-id-pays](expired-id-pays.md): An id that had been called expired was paid.
+- [export-gives-up-early](export-gives-up-early.md): An export gave up after half a second.
 - [feed-index-lost](feed-index-lost.md): A reader of the feed could be sent back to the start of its height.
+- [files-weigh-more-than-charged](files-weigh-more-than-charged.md): A large pacs.008 took far more memory than it was charged.
 - [final-on-one-disk](final-on-one-disk.md): A return was final while one disk had its message.
 - [first-report-in-a-second-ceremony](first-report-in-a-second-ceremony.md): A second ceremony got a bank's report for the first.
 - [flooded-inbox](flooded-inbox.md): One bank's offers kept all others out of an inbox.
@@ -383,48 +398,65 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [four-banks-fill-the-room](four-banks-fill-the-room.md): Four banks could shut a fifth out of payments by message.
 - [gaps-in-the-hold-on-floods](gaps-in-the-hold-on-floods.md): The hold on a flooding bank had three gaps.
 - [half-an-answer](half-an-answer.md): A caller that had closed its side got half an answer.
+- [hand-over-to-a-useless-standby](hand-over-to-a-useless-standby.md): A hand-over took away a vote that the quorum needed.
 - [hold-unreadable-in-an-outage](hold-unreadable-in-an-outage.md): An open hold could not be looked up while its posting was stuck.
 - [horizon-hides-a-cut](horizon-hides-a-cut.md): With a horizon, a cut index was never noticed.
+- [inbox-command-loses-a-file](inbox-command-loses-a-file.md): `message inbox` could lose a message that it had acknowledged.
+- [killed-move-leaves-its-node-down](killed-move-leaves-its-node-down.md): A `bank move` that was killed in its restart could not be run again.
+- [killed-report-leaves-letters-aside](killed-report-leaves-letters-aside.md): A killed `restart report --abandon-branch` could leave waiting messages aside.
 - [late-offer-rejected-by-payee](late-offer-rejected-by-payee.md): A late offer was said to be rejected by its payee.
 - [later-bank-misnamed](later-bank-misnamed.md): A statement called a bank `bank 5`.
+- [liar-leads-twice](liar-leads-twice.md): With a dark site, one liar could hold a transfer for over a second.
 - [live-return-cancelled](live-return-cancelled.md): A live return was cancelled with `DS02`.
+- [long-page-starves-an-offer](long-page-starves-an-offer.md): On a slow machine, one bank's bulks kept another's offers from being paid.
 - [lookup-refused-after-a-start](lookup-refused-after-a-start.md): A paid id's lookup got 503 after a start in an outage.
 - [loose-day-in-one-order](loose-day-in-one-order.md): A redated duplicate that overtook its original paid beside it.
 - [lowered-quota-stops-others](lowered-quota-stops-others.md): Lowering one bank's quota stopped all others from opening accounts.
 - [many-files-at-once](many-files-at-once.md): Many banks' files at once ended a shared gateway process.
 - [messages-after-a-full-disk](messages-after-a-full-disk.md): After a full disk, waiting messages were no longer sent.
+- [messages-fall-behind](messages-fall-behind.md): Messages fell behind for good.
+- [messages-passed-with-no-cause](messages-passed-with-no-cause.md): The checks let messages fail with no cause.
 - [messages-stay-at-a-cut-off-gateway](messages-stay-at-a-cut-off-gateway.md): Clients sent their messages to a cut-off gateway for good.
 - [misspelt-link](misspelt-link.md): A misspelt link paid half of its group.
 - [names-stall-a-gateway](names-stall-a-gateway.md): Looking up names stalled a gateway that was short of cores.
+- [neighbours-letters](neighbours-letters.md): Messages of one bank harmed its neighbours in a process.
 - [no-offers-after-a-ceremony](no-offers-after-a-ceremony.md): After a ceremony a bank could not be paid by message.
 - [node-finishes-its-change](node-finishes-its-change.md): A killed `rotate-node-key` or `bank move` left its node cut off.
 - [offer-held-by-a-payment-elsewhere](offer-held-by-a-payment-elsewhere.md): An offer was held by an earlier release's payment to another bank.
 - [offers-under-one-id](offers-under-one-id.md): Offers under one id held up another bank's messages.
 - [old-rate-blocks-swaps](old-rate-blocks-swaps.md): After `silence_millis` was lowered, dead members kept their seats.
+- [one-word-ends-views](one-word-ends-views.md): Fewer than f+1 members ended view after view.
 - [original-id-unchecked](original-id-unchecked.md): A return's `original_id` was only its sender's word.
 - [other-statement-under-its-id](other-statement-under-its-id.md): A ceremony changed a statement under the same ids.
 - [owed-credits-at-a-restart](owed-credits-at-a-restart.md): A restart dropped the credits that an inbox had owed for ten minutes.
 - [own-floor-below-own-answer](own-floor-below-own-answer.md): An `own_floor` read fell below the same gateway's answer.
+- [paid-and-never-told](paid-and-never-told.md): A return was paid, and its message never sent.
 - [participant-approves](participant-approves.md): A participant's `approve` seemed to work.
 - [participants-fill-the-room-for-acts](participants-fill-the-room-for-acts.md): Some participants could keep the others from changing their keys.
+- [passing-read-errors-lose-blocks](passing-read-errors-lose-blocks.md): Seconds of failing reads made every node delete certified blocks.
 - [paused-watcher-misses-a-restart](paused-watcher-misses-a-restart.md): A watcher that was paused during a ceremony never followed it.
 - [payee-cannot-prove-outcome](payee-cannot-prove-outcome.md): A payee could not prove an outcome whose id went elsewhere.
+- [pending-transfers-shed](pending-transfers-shed.md): An overloaded gateway dropped transfers that it had called `pending`.
 - [piece-removed-under-a-backup](piece-removed-under-a-backup.md): A backup lost a piece to its twin's tidying.
 - [placeholder-changes-the-id](placeholder-changes-the-id.md): Adding or dropping `NOTPROVIDED` paid again.
 - [plain-reference-reads-as-a-seal](plain-reference-reads-as-a-seal.md): A plain transfer showed in the inbox as an accepted payment.
 - [proof-of-consent-forged](proof-of-consent-forged.md): A payer could forge the proof that a bank accepted a pacs.008.
+- [proof-silent-on-additions](proof-silent-on-additions.md): A proof was silent on what had been added to its message.
 - [read-outlives-its-gateway](read-outlives-its-gateway.md): An SDK read never ended if its gateway was closed.
 - [readmission-ends-suspension](readmission-ends-suspension.md): Readmitting a bank ended its suspension.
 - [redirected-recall](redirected-recall.md): A recall was `delivered` to a bank that never got it.
+- [refusal-comes-late](refusal-comes-late.md): A gateway can refuse later than 2 s into an outage.
 - [refused-by-an-old-register](refused-by-an-old-register.md): A restarted gateway rejected sound offers with `DNOR`.
 - [reinstated-bank-called-suspended](reinstated-bank-called-suspended.md): An offer to a reinstated bank was rejected for its suspension.
 - [rejected-return-has-no-proof](rejected-return-has-no-proof.md): The proof of a rejected return did not verify.
 - [repair-keeps-the-spare-out](repair-keeps-the-spare-out.md): A bank paid nothing while its writer's index was repaired.
+- [report-loses-verdicts](report-loses-verdicts.md): `message send --report` lost the payees' signed verdicts.
 - [report-misdates-opening-balance](report-misdates-opening-balance.md): A camt.052 dated its opening balance by UTC.
 - [reports-on-a-bad-disk](reports-on-a-bad-disk.md): A report got 500 on a full disk, and no answer on a hung one.
 - [reports-refuse-each-other](reports-refuse-each-other.md): `day positions` was refused for memory at an idle gateway.
 - [resend-pays-a-stranger](resend-pays-a-stranger.md): A resend paid a stranger at another bank.
 - [resends-fill-the-heap](resends-fill-the-heap.md): Resends of a pending bulk ended the gateway process.
+- [resize-stops-the-ledger](resize-stops-the-ledger.md): A change of size stopped a ledger that was working.
 - [respaced-copy-of-an-old-payment](respaced-copy-of-an-old-payment.md): What 2.0.0 paid with surplus spaces paid again once tidied.
 - [restamped-offer](restamped-offer.md): A restamped offer kept the old deadline.
 - [retired-device-blocks-a-report](retired-device-blocks-a-report.md): A bank that had destroyed its old governance key could not report.
@@ -432,7 +464,9 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [return-names-another-recipient](return-names-another-recipient.md): A return that named another recipient was paid.
 - [return-names-two-payments](return-names-two-payments.md): A return that named two payments paid one of them back.
 - [return-paid-after-its-call](return-paid-after-its-call.md): A return that is paid after a long outage sends no message.
+- [return-quotes-another-payment](return-quotes-another-payment.md): A return was paid though not all that it quoted was its payment's.
 - [revoked-key-comes-back](revoked-key-comes-back.md): A revoked key came back into force.
+- [roll-call-shuts-out-a-new-key](roll-call-shuts-out-a-new-key.md): Beside release 4.0.0, an open order of size kept a node from a new key.
 - [roster-questions](roster-questions.md): One participant's questions for the roster held up every payment.
 - [seal-of-144-bits](seal-of-144-bits.md): A payer could make two messages for one seal with 2^72 work.
 - [shortened-hold](shortened-hold.md): A hold's lookup gave an expiry that it no longer had.
@@ -448,15 +482,20 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [status-of-an-announcement](status-of-an-announcement.md): A rejected announcement got its cover's status.
 - [status-of-the-wrong-leg](status-of-the-wrong-leg.md): A pacs.028 gave another leg's status.
 - [status-request-fails](status-request-fails.md): A pacs.028 failed with 500.
+- [stop-resets-a-caller](stop-resets-a-caller.md): A planned stop reset callers that connected as the port closed.
 - [suspended-bank-pays-by-hold](suspended-bank-pays-by-hold.md): A suspended bank paid through its open holds.
 - [suspended-governor-forces-the-void-option](suspended-governor-forces-the-void-option.md): With a suspended governor, every plan needed `--void-lost-blocks`.
 - [takeover-before-opening](takeover-before-opening.md): A takeover was dropped while its bank was opening.
 - [takeover-dropped](takeover-dropped.md): A takeover that got 503 did not go on.
 - [takeover-forgets-early-answers](takeover-forgets-early-answers.md): A writer that got `takeover` in an outage could not repeat an early answer.
+- [test-read-a-stale-count](test-read-a-stale-count.md): A test compared a count that was a moment old.
+- [tests-that-race](tests-that-race.md): Tests that could fail now and then.
 - [third-bank-hides-a-payment](third-bank-hides-a-payment.md): A third bank had a true return rejected.
 - [ticket-after-failover](ticket-after-failover.md): A ticket stayed 202 after the payer's failover.
+- [ticket-took-anothers-outcome](ticket-took-anothers-outcome.md): A ticket got a reason that was not its own.
 - [two-days-with-one-date](two-days-with-one-date.md): Two business days had one date.
 - [two-disks-were-one](two-disks-were-one.md): Two banks of one process counted its disk twice.
+- [typescript-message-outlasts-its-timeout](typescript-message-outlasts-its-timeout.md): TypeScript's `messages.send` threw seconds after its timeout.
 - [typescript-refuses-a-paid-id](typescript-refuses-a-paid-id.md): The TypeScript client said `refused` of a transfer that it had paid.
 - [unacknowledged-messages-deleted](unacknowledged-messages-deleted.md): Messages that nobody acknowledged were deleted.
 - [unhandled-message-hidden](unhandled-message-hidden.md): `message send` succeeded and left a return unsent.
@@ -466,9 +505,11 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [unreadable-letter](unreadable-letter.md): One short letter ended another bank's exchange.
 - [verdict-lands-on-another-offer](verdict-lands-on-another-offer.md): A late verdict accepted another bank's offer.
 - [verdicts-account-dropped](verdicts-account-dropped.md): An acceptance that named an account was paid to another.
+- [views-end-with-no-fault](views-end-with-no-fault.md): Views ended on real machines with no injected fault.
 - [voided-certificate-blocks-a-ceremony](voided-certificate-blocks-a-ceremony.md): A certificate that one ceremony had voided stopped the next.
 - [voided-certificate-stays-newest](voided-certificate-stays-newest.md): A gateway kept a voided certificate as its newest.
 - [voided-credits-in-the-inbox](voided-credits-in-the-inbox.md): The inbox outlived the blocks that a ceremony voided.
 - [voided-roster-stays-pinned](voided-roster-stays-pinned.md): A node went on admitting peers by a voided roster.
 - [voided-votes-outlive-a-ceremony](voided-votes-outlive-a-ceremony.md): A key that had voted in voided epochs convicted its honest node, or stopped the ledger.
-- [pending-transfers-shed](pending-transfers-shed.md): An overloaded gateway dropped transfers that it had called `pending`.
+- [withheld-votes-start-a-storm](withheld-votes-start-a-storm.md): A liar that sent only some of its votes started a storm of view changes.
+- [young-ledger-replays-everything](young-ledger-replays-everything.md): A large young ledger restarted from its genesis.
