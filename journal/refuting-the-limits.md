@@ -66,3 +66,5 @@ Another model-run review read the arguments that came with the later fixes. It t
 | [A liar can end one view in 55 s](bugs/one-word-ends-views.md) | Not refuted. Demanding its signed NULLIFY as proof fails, since a liar can sign one |
 | [Two votes on which nobody acted go unproved](bugs/flood-hides-a-pair.md) | Not refuted. Storing each statement first narrows the second case, and a power loss before the sync leaves it |
 | [A node with a small disk stops](bugs/disk-fills.md) | Not refuted. Pruning by default would drop blocks that nobody has pledged. But f liars can make all go by the smallest honest member's disk |
+| A node that starts in an outage serves no `own_floor` read | A choice: it follows from the rule that a node catches up before it answers |
+| With every node on loopback, [the default backup folder counts as a second disk](bugs/final-on-one-disk.md) | A choice. One lost disk takes both copies there |
