@@ -24,7 +24,7 @@ It is no smaller because a bank is protected from a censor only while it has 8.6
 So a bank within its share could still fill small disks, and stop the ledger.
 
 **Fix.** Under version 4 of the rules, a member whose disk runs short says how much is left (`Rooms`). Each goes by the room that a quorum of those it hears
-still has, so f liars hold nobody. It lets in a bank's batches only while that bank has added less in about the last day than this (`LogRoom`). One bank thus gets half
+still has, so f liars can at most make all go by the smallest honest disk. It lets in a bank's batches only while that bank has added less in about the last day than this (`LogRoom`). One bank thus gets half
 of the room, and afterwards about what is left in each day.
 
 | Not chosen | Why |
@@ -40,6 +40,16 @@ free than its blocks take, or a large bank would be held for the small disks of 
 **Tests.** `LogShareTest.aBankWithinItsShareCannotFillTheMembersDisks` and those after it, and `LogRoomTest`.
 
 **Cost.** An honest bank is held too, once less is free than it adds in a day. Its gateway says `chain_stuck`, and the members' logs give the cause.
+
+The simulator's table of costs moved with 30 banks: from 246 blocks a second to 228 with seven members, and from 210 to 234 with thirteen. No room is short there, so
+nothing is sent or held. We take it for chance, drawn anew by the one more timer, but did not isolate that.
+
+**A model-run test of this fix,** on real processes, found two more cases.
+
+- With 90 MB left, members stopped before the bank was held, since the signing record filled a spare file of 64 MiB at once. No spare is now made unless sixteen
+  times its size is free (`noSpareFileIsMadeOnADiskThatIsShort`). The real run was not repeated.
+- **Open.** The counts are in memory, so after members restart, a held bank gets half of the rest again. They need a file, or a place in the state.
+  `aBankStaysHeldForTheDisksWhenTheMembersRestart` is expected to fail.
 
 **What no design removes.** History grows, and even empty blocks take room. A node whose disk is smaller than a quorum's still stops when that is
 full: holding banks for one member's disk would let one liar hold them all.

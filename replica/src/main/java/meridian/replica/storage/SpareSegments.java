@@ -21,6 +21,9 @@ final class SpareSegments {
     private static final int MAX_SPARES = 2;
     private static final int FILL_STEP_BYTES = 256 * 1024;
 
+    /// A spare only saves time, and takes its room at once. On a disk that is short, that could stop the node.
+    private static final int FREE_PER_SPARE = 16;
+
     private final Disk disk;
     private final int fileBytes;
     private final @Nullable Executor filler;
@@ -42,6 +45,7 @@ final class SpareSegments {
     /// Starts filling a file in the background, unless one is ready or under way.
     void replenish(String uniqueName) {
         if (filler == null || !named(READY).isEmpty() || !named(FILLING).isEmpty()) return;
+        if (disk.freeBytes() / FREE_PER_SPARE < fileBytes) return;
         fill(filler, disk.open(FILLING + uniqueName), uniqueName, 0);
     }
 

@@ -3,12 +3,14 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.protocol.act.Change;
@@ -25,12 +27,15 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.vote.Vote;
+import meridian.replica.storage.RecordLog;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.disk.Volume;
 import org.junit.jupiter.api.Test;
 
 /// A bank's share of the log binds it whoever helps it, and gives it no hold on an honest leader.
@@ -143,6 +148,39 @@ class LogShareTest {
         offer(batches);
 
         assertStoredBelow(SHARE_BYTES + batchBytes);
+    }
+
+    /// It would take its room at once, before any bank was held.
+    @Test
+    void noSpareFileIsMadeOnADiskThatIsShort() {
+        var volume = new Volume(consortium.newDice());
+        volume.fillLeaving(SHARE_BYTES);
+
+        try (var log = RecordLog.open(volume.disk(), SHARE_BYTES / 4, new SplittableRandom(1), Runnable::run)) {
+            var _ = log.append(new byte[100]);
+            log.sync();
+        }
+
+        assertTrue(volume.disk().freeBytes() > SHARE_BYTES * 0.9, volume.disk().list()::toString);
+    }
+
+    @Test
+    @KnownBug("it has paid on")
+    void aBankStaysHeldForTheDisksWhenTheMembersRestart() {
+        var larger = new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, Parameter.BANK_BYTES_PER_DAY.byDefault());
+        Plots.enact(consortium, consortium.leader(), larger, consortium.roster().banks());
+        consortium.members().forEach(member -> member.disk().fillLeaving(2 * SHARE_BYTES));
+        consortium.runFor(ofMillis(500));
+        List<Batch> batches = batches(30);
+        for (int round = 0; round < 3; round++) offer(batches);
+        long stored = storedBytes();
+
+        consortium.members().forEach(SimNode::kill);
+        consortium.startAll();
+        Plots.assertServes(consortium);
+        offer(batches);
+
+        promise(() -> assertTrue(storedBytes() <= stored + batchBytes, "it has paid on"));
     }
 
     @Test
