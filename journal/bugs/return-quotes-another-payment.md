@@ -8,7 +8,7 @@
 
 **Fix.** A long seal has a check of the `MsgId`. The payee's gateway keeps the identifiers and parties of each offer that is paid. A party that neither the directory nor that offer bears out leaves the return `PDNG`. Beside a short seal, a `TxId` with its date and agent must find the payment.
 
-**A slip.** An account was first the offer's if its number was. A model-run test named that number at another member id, in a verdict and in a return, and moved the wrong customer's money. The agent and the qualifiers now count, and the directory comes first.
+**A slip.** An account was first the offer's if its number was. A model-run test named that number at another member id, in a verdict and in a return, and moved the wrong customer's money. The agent and the qualifiers now count, and the directory comes first. The same test found that a bank which is itself a party, as in `Cdtr/Agt`, was not read at all.
 
 **Not chosen.** Holding every return with another `MsgId`. That held the return of a public Fedwire sample, whose UETR, `InstrId` and `EndToEndId` all fit. A copy under a new `MsgId` is the same payment and leaves no trace, so another `MsgId` is only a doubt, which those identifiers clear. Nor checks of the accounts in the seal. A node could test its guess at a customer.
 

@@ -105,7 +105,10 @@ final class RouteTerms {
     /// @param role `Dbtr` or `Cdtr`
     static Customer customerAt(Element transaction, String part, String role) {
         var terms = new RouteTerms();
-        for (Element agent : transaction.at(part, role + "Agt")) terms.keepAll(agent, "CdtTrfTxInf/CdtrAgt");
+        List<Element> agents = transaction.at(part, role + "Agt");
+        // A bank that is itself the party stands in for a missing agent, as in a pacs.009.
+        for (Element agent : agents.isEmpty() ? transaction.at(part, role, "Agt") : agents)
+            terms.keepAll(agent, "CdtTrfTxInf/CdtrAgt");
         List<Element> accounts = transaction.at(part, role + "Acct");
         for (Element account : accounts) terms.keepAll(account, "CdtTrfTxInf/CdtrAcct");
         List<Element> ibans = transaction.at(part, role + "Acct", "Id", "IBAN");
