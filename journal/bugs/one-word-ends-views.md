@@ -27,6 +27,10 @@ doubt of its own.
 **What failed first.** The blocks came 2 s late, since backfill had asked a member that had just lost power. It now turns to
 another peer once a member's heartbeats stop.
 
+**The same mistake elsewhere.** A leader can always end its own view, and is then skipped for a minute. But one that resigned, or that had not been seen to
+vote for its base, was never blamed, and ended five views in 50 s. Such an excuse now holds once a minute (`SpoiltTurnsTest`). So liars that twice keep
+a base from an honest member have it skipped for that long.
+
 **Cost.** A pruning member does not fetch the blocks under a fetched state, so it waits for the view's term, or until the quorum needs it. Members of 4.0.0 still repeat
 `expired`, so the storm is possible until they and the liars are at most f together.
 

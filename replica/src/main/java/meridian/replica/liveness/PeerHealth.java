@@ -63,6 +63,9 @@ public final class PeerHealth {
 
         @Nullable
         Long demotedNanos;
+
+        @Nullable
+        Long failedNanos;
     }
 
     private final Timing timing;
@@ -133,8 +136,20 @@ public final class PeerHealth {
         if (contacts.containsKey(peer)) contact(peer).demotedNanos = nowNanos;
     }
 
+    /// A view has failed in its turn, perhaps by no fault of its own. A liar always has such an excuse, so it holds
+    /// once in a demotion's time.
+    public void failed(Peer.Node peer, long nowNanos) {
+        Contact contact = contacts.get(peer);
+        if (contact == null) return;
+        if (isWithinADemotion(contact.failedNanos, nowNanos)) contact.demotedNanos = nowNanos;
+        contact.failedNanos = nowNanos;
+    }
+
     public boolean isDemoted(Peer.Node peer, long nowNanos) {
-        Long sinceNanos = contact(peer).demotedNanos;
+        return isWithinADemotion(contact(peer).demotedNanos, nowNanos);
+    }
+
+    private boolean isWithinADemotion(@Nullable Long sinceNanos, long nowNanos) {
         return sinceNanos != null && nowNanos - sinceNanos < timing.nanos(Span.DEMOTION);
     }
 

@@ -146,8 +146,10 @@ final class LeaderWatch {
         node.leaving().viewEnded();
         if (why != Doubt.EXPIRED && timed != consensus.leader()) deposed.add(timed);
         node.viewChanges().merge(why, 1L, Long::sum);
-        if (blamed != Committee.NO_SEAT && doubts.of(seat.index(), nowNanos) != Doubt.NONE)
-            node.health().demote(seat.peer(blamed), nowNanos);
+        Doubt own = doubts.of(seat.index(), nowNanos);
+        int doubted = own == Doubt.RESIGNED || own == Doubt.SILENT ? turn.leader() : timed;
+        if (own != Doubt.NONE && why != Doubt.EXPIRED) node.health().failed(seat.peer(doubted), nowNanos);
+        if (blamed != Committee.NO_SEAT && own != Doubt.NONE) node.health().demote(seat.peer(blamed), nowNanos);
         LOG.log(
                 Level.INFO,
                 "view " + view + " ended in the turn of " + seat.peer(timed).name() + ": " + why);
