@@ -57,7 +57,8 @@ public final class ChaosCommand implements Subcommand {
 
     @Option(
             names = "--from-listening",
-            description = "Count the 10 s to resume from when restarted processes listen, not from their start.")
+            description =
+                    "Count the 10 s to resume from when restarted processes listen, not from their start, and give every refusal 5 s.")
     boolean fromListening;
 
     @Option(names = "--compare", paramLabel = "N", description = "Compare only N nodes' exports (default: all).")

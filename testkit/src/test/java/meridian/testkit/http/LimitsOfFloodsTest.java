@@ -75,7 +75,10 @@ class LimitsOfFloodsTest {
             var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
             List<String> head = in.lines().takeWhile(line -> !line.isEmpty()).toList();
             return head.isEmpty() ? "" : head.getFirst();
-        } catch (SocketException | UncheckedIOException _) {
+        } catch (UncheckedIOException e) {
+            if (!(e.getCause() instanceof SocketException)) throw e;
+            return "";
+        } catch (SocketException _) {
             return "";
         }
     }

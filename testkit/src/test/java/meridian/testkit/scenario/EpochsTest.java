@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import meridian.protocol.act.Change;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /// What is left of one epoch must do nothing in the next.
 class EpochsTest {
+    private static final int ALLOWANCE = 12;
+
     /// `-Depochs=1000` is the full length, which takes minutes.
     private static final int QUICK_EPOCHS = Integer.getInteger("epochs", 40);
 
@@ -32,9 +35,12 @@ class EpochsTest {
         var dice = consortium.newDice();
         consortium.network().delay(sent -> !sent.message().statements().isEmpty() && dice.chance(0.02), ofSeconds(1));
 
+        var rests = new HashMap<String, Integer>();
         for (int swap = 0; swap < QUICK_EPOCHS; swap++) {
-            restoreAllowances(consortium);
-            handOver(consortium, dice.pick(consortium.members()));
+            if (rests.values().stream().anyMatch(count -> count >= ALLOWANCE)) restoreAllowances(consortium);
+            SimNode member = dice.pick(consortium.members());
+            rests.merge(member.name(), 1, Integer::sum);
+            handOver(consortium, member);
         }
 
         traffic.stop();

@@ -21,8 +21,8 @@ final class MessageFates {
     /// As long as service may take to resume.
     private static final long AFTERMATH_MICROS = 10_000_000;
 
-    /// An outage counts for no more of a return's wait.
-    private static final long OUTAGE_MICROS = 2_000_000;
+    /// An outage counts for no more of a return's wait, since a spare has noticed it by then.
+    private static final long OUTAGE_MICROS = 3_600_000;
 
     private final Header header;
     private final Findings findings;

@@ -51,6 +51,7 @@ final class Service {
     private final long[] heights;
     private final long[] servedMicros;
     private long anyServedMicros;
+    private long leastDrainMicros;
     private boolean hasEnded;
     private Gap stall = new Gap(ALL_BANKS, 0, 0);
 
@@ -77,6 +78,11 @@ final class Service {
         excuses.add(new Event.Excuse(startup.atMicros(), startup.fromMicros(), all));
     }
 
+    /// A gateway that has just waited for a core puts its refusal off by a second.
+    void allowSlowRefusals() {
+        leastDrainMicros = DRAIN_MICROS;
+    }
+
     void accept(Event event) {
         if (hasEnded) return;
         if (event instanceof Event.End) {
@@ -101,8 +107,8 @@ final class Service {
     private void checkRefused(Event.Write write, Event.Outage outage) {
         if (write.sentMicros() < outage.fromMicros() || write.atMicros() > outage.atMicros()) return;
         if (!outage.banks().contains(write.bank())) return;
-        long silentMicros =
-                Math.clamp(servedMicros[write.bank()], outage.fromMicros(), outage.fromMicros() + DRAIN_MICROS);
+        long silentMicros = Math.clamp(
+                servedMicros[write.bank()], outage.fromMicros() + leastDrainMicros, outage.fromMicros() + DRAIN_MICROS);
         boolean isNoticed = write.sentMicros() > silentMicros + REFUSAL_MICROS;
         for (Span span : write.answers()) {
             boolean isLate = isNoticed && span.status() == Status.PENDING && !areCancelled(write.bank(), span);

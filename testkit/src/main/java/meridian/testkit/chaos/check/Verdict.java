@@ -28,6 +28,7 @@ public record Verdict(Set<Promise> broken, List<String> report) {
         List<OutsideFault> listed = folder.outsideFaults();
         var outside = new OutsideFaults(header, listed);
         var service = new Service(header, header.injectsFaults() || !listed.isEmpty(), sent, findings);
+        if (excusesStartups) service.allowSlowRefusals();
         var listings = new Listings(header.banks().size());
         var reports = new Reports();
         var nodes = new Nodes(findings);
