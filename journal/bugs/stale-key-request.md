@@ -14,27 +14,42 @@ So a member's key now takes two acts. The first is a notice, which changes no ke
 
 Having a member refuse to vote for a block that replaces its key was considered and dropped. Such a block can be inherited, and a local condition on an inherited block stops the ledger for good.
 
-**What is left.** The same stop follows if the others were a quorum, went on to grant the key, and then lost f of their number before the volume returned. More steps only move that moment. Take members A, B, C and M.
+## The volume returns after the grant
 
-1. A wiped M must get a key from A, B and C alone, and then vote with it.
-2. In one run they grant it. A, C and the new key then certify a block, while nothing more reaches B. C goes down, and M returns with its old volume.
-3. In another, C goes down just before its own part in the grant, and the new key never votes.
-4. If A lies, B and the old volume see the same in both runs. If the three go on in the second, they fork the first.
-
-That is no proof within the fault model, as an independent check found: the first run has a liar and an unnoticed old disk, which count as two faults. With f faults in all,
-the old key could take the seat back until the new one has been seen to vote. That was not built, since it would let one liar and one old disk fork the ledger where today they only delay it.
-
-So by choice, once B has done its part, the old volume is an old disk, and with C that makes f+1 faults. Nothing is lost: the ledger resumes when C returns, or when M starts from the folder that holds the new key. The argument forces this only from B's last message of the grant. Here it begins two trips earlier, when the second act is proposed, since a view keeps the blocks that may have an early certificate.
-
-A later attempt looked for a way to close those two trips, in which the new key cannot have voted. The block must execute alike everywhere, so the returning volume would have to come by the new key, or keep its own in force.
+The same stop followed if the others granted the key, or only proposed to, and then lost f of their number before the volume returned. The key in force
+and its record lay in the folder that the volume now hid. Earlier attempts looked for a cure in the protocol, and found none:
 
 | Design | Why it was dropped |
 |---|---|
 | A third act, or a delay in which the old key can object | The deciding block can again be the one that was only proposed |
-| Derive the new key from the identity key and a number in the act | A backup of the identity key would bring back every destroyed voting key, and replacing a stolen identity key would no longer shut the thief out |
-| Publish the new key, encrypted to the old one | Any old disk would open all later keys of that node, which is what the fence exists to prevent |
+| Derive the new key from the identity key, or publish it encrypted to the old one | Old backups would open later keys. And a key without its record helps only until it has voted |
 | Let either key sign for the seat in the next epoch | Every verifier's committee changes, and two copies of a node could sign rival blocks with no proof against either key |
 
-None helps once the new key may have voted, which is nearly all of the time between the two starts. The member has then lost the record of the key in force, and only 2f others can vote.
+**Fix.** The record was never lost, only out of reach. A start that finds no key gives each file of its record a second name beside the identity key (`StandIn`,
+`LinkedDisk`). A node whose key the ledger has retired moves that record in, if its key is the one in force. No voting rule, message or act changes: the
+node is then one that has its record and lacks some blocks.
 
-**Test.** `StaleKeyRequestTest`. The case of a proposed request failed before the notice. The last case shows what is left, and is expected to fail.
+| Not chosen | Why |
+|---|---|
+| Keeping the record beside the identity key, behind a symbolic link | A moved data folder would lose its key, and two copies would share one record |
+| Writing it twice | Two syncs for every vote, for as long as that key lives |
+| Refusing to start on an empty folder | A wiped node would wait for a person |
+
+A record that is behind its key's votes must never be offered. So the second names are dropped when a copy of the folder runs, and lead to no key once
+the folder has run without them. They are locked while it runs, and a key is emptied before it is deleted. If the folder runs under 4.0.0 or on
+another machine, they are an old disk, which only the return of a still older volume would use.
+
+**What failed first.** Any key that was not in force gave way. That would have destroyed the key which a ceremony had just made.
+
+**Cost.** Two syncs of a folder, not one, for each new segment of such a record. After a wipe, the old record takes its room until the next start.
+
+**What no design cures.** If the other folder is gone too, as with a container's, the member has lost the record of its key. Take members A, B, C and M.
+
+1. A wiped M must get a key from A, B and C alone, and then vote with it.
+2. In one run, A, C and the new key certify a block, while nothing more reaches B. C goes down, and M returns with its old volume.
+3. In another, C goes down before that block.
+4. If A lies, B and M see the same in both runs. If the three go on in the second, they fork the first.
+
+A protocol could count M as a liar in the first run, and so excuse that fork. But M is the same in the second, which then has f+1 faults and is owed no service.
+
+**Tests.** `StaleKeyRequestTest` and `StandInTest`. Five cases of the first failed without the move. On real processes the bare quorum waited until the fourth member was started, and now serves.

@@ -118,6 +118,8 @@ public final class NodeProcess implements AutoCloseable {
                 TlsNetwork.forNode(threads, genesis.hash(), settings.name(), identity, pinning.roster(), listen));
 
         var platform = resources.add(new ThreadPlatform(network, disk, settings.openObjectStore(), onStop));
+        platform.offerStandIn(
+                new StandIn(settings.identityKey(), settings.name(), settings.data(), disk).attach(resources));
         // These two do little but read and write small frames, and a hand-off would cost as much again.
         platform.host("ordering", threads.votes());
         platform.host("results", threads.gateways());

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import meridian.replica.port.Disk;
 import meridian.transport.process.DurableFiles;
@@ -17,6 +19,7 @@ public final class FileDisk implements Disk {
     private final Path path;
     private final OpenFiles files;
     private final Runnable beforeSync;
+    private final Map<String, Path> twins = new ConcurrentHashMap<>();
 
     private FileDisk(Path path, OpenFiles files, Runnable beforeSync) {
         this.path = path;
@@ -36,7 +39,18 @@ public final class FileDisk implements Disk {
 
     @Override
     public Disk folder(String name) {
-        return new FileDisk(path.resolve(name), files, beforeSync).created();
+        Disk folder = beside(path.resolve(name));
+        Path twin = twins.get(name);
+        return twin == null ? folder : new LinkedDisk(folder, path.resolve(name), beside(twin), twin);
+    }
+
+    /// Makes that subfolder a [LinkedDisk] from now on. The twin must have links to all the files that it has so far.
+    public void link(String name, Path twin) {
+        twins.put(name, twin.toAbsolutePath());
+    }
+
+    private Disk beside(Path other) {
+        return new FileDisk(other, files, beforeSync).created();
     }
 
     @Override

@@ -27,6 +27,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     private final Disk disk;
     private final @Nullable ObjectStore objectStore;
     private final Consumer<String> onStop;
+    private volatile @Nullable Disk standIn;
 
     /// `onStop` is given the cause when the replica must stop, and in production does not return.
     public ThreadPlatform(Network network, Disk disk, Consumer<String> onStop) {
@@ -64,6 +65,16 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public Disk disk() {
         return disk;
+    }
+
+    /// Call it before a replica is built on this.
+    public void offerStandIn(@Nullable Disk folder) {
+        standIn = folder;
+    }
+
+    @Override
+    public @Nullable Disk standIn() {
+        return standIn;
     }
 
     @Override

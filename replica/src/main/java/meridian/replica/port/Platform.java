@@ -17,6 +17,12 @@ public interface Platform {
     /// The node's data folder.
     Disk disk();
 
+    /// A folder with the signing record of a start that found no voting key, if that is not the data folder's record.
+    /// Its key is the same file as where it was made, so destroying it here destroys it there.
+    default @Nullable Disk standIn() {
+        return null;
+    }
+
     /// Where its sealed blocks go, or null if they stay in the data folder.
     default @Nullable ObjectStore objectStore() {
         return null;

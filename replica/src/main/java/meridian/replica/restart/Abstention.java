@@ -130,6 +130,11 @@ public final class Abstention {
         }
 
         @Override
+        public @Nullable Disk standIn() {
+            return platform.standIn();
+        }
+
+        @Override
         public @Nullable ObjectStore objectStore() {
             return platform.objectStore();
         }

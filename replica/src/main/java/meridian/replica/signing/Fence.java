@@ -60,6 +60,8 @@ public final class Fence {
     private long checkStartedNanos;
     private int roundsWithSigning;
     private boolean oldKeySilent;
+    /// The ledger has retired the key with which this process started, so it holds none that it must keep.
+    private boolean wasRetired;
 
     /// Calls `changed` whenever [#guardFor] may have a new answer.
     public Fence(
@@ -183,6 +185,8 @@ public final class Fence {
         roster = next;
         if (next.equals(before)) return;
         if (before != null && guard != null && guard.key().equals(keyIn(before)) && isFenced()) {
+            wasRetired = true;
+            if (recoversKeyInForce()) return;
             // Replaced while this process ran, and not in some earlier life that it is only now replaying.
             if (settled != null && settled.isComplete(loop.nanoTime()) && height > settled.certifiedHeight())
                 stopAfterFence("its voting key was replaced by one that it does not hold");
@@ -229,10 +233,22 @@ public final class Fence {
         }
     }
 
+    /// A start without this node's volume may have had a key ordered. With that key's own record nothing is forgotten.
+    private boolean recoversKeyInForce() {
+        if (!wasRetired || roster == null || !isFenced() || !journal.canRecover(keyIn(roster))) return false;
+        LOG.log(Level.INFO, "takes over the voting key of a start without this data folder");
+        dropKey();
+        journal.recover(this::opened);
+        return true;
+    }
+
     private void tick() {
         if (guard == null || roster == null) return;
         Committee committee = roster.committee();
-        if (isFenced() && guard.hasVotedBefore(committee.epoch())) {
+        boolean isRetired = isFenced() && guard.hasVotedBefore(committee.epoch());
+        wasRetired |= isRetired;
+        if (recoversKeyInForce()) return;
+        if (isRetired) {
             fence("its voting key has been retired");
             return;
         }

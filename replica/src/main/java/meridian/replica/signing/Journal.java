@@ -11,11 +11,13 @@ import meridian.protocol.chain.Block;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.Opening;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.evidence.Records;
 import meridian.protocol.port.Loop;
 import meridian.protocol.vote.Certificate;
+import meridian.replica.port.Disk;
 import meridian.replica.port.Platform;
 import meridian.replica.signing.Sightings.Sighting;
 import meridian.replica.storage.Annals;
@@ -62,6 +64,7 @@ public final class Journal implements Records {
     private long releasedHeight;
     private boolean releasing;
     private boolean isCopying;
+    private volatile @Nullable PublicKey standInKey;
     private volatile Marks durable = Marks.NONE;
     private volatile Grounds grounds = Grounds.NONE;
 
@@ -82,21 +85,47 @@ public final class Journal implements Records {
     /// Opens the record. A missing or damaged one is replaced by a fresh key, which fences the node.
     public void open(Consumer<Opened> then) {
         onDisk(() -> {
-            record = SigningRecord.open(platform, scheme, segmentBytes, contents);
-            if (record == null) {
-                LOG.log(Level.WARNING, "fenced: the signing record is missing or damaged, so a new voting key is made");
-                annals.keep(contents.headers(), List.of()); // As far as the record could be read.
-                renew();
-            }
-            handOver(then);
+            Disk standIn = platform.standIn();
+            if (standIn != null) standInKey = SigningRecord.keyIn(standIn, scheme);
+            load(then);
         });
+    }
+
+    /// Whether an earlier start of this node made that key in another folder, and its record can still be had.
+    boolean canRecover(@Nullable PublicKey key) {
+        return key != null && key.equals(standInKey);
+    }
+
+    /// Destroys the key for good, and goes on with the one that [can be recovered][#canRecover].
+    void recover(Consumer<Opened> then) {
+        standInKey = null;
+        onDisk(() -> {
+            retire();
+            SigningRecord.move(Objects.requireNonNull(platform.standIn()), platform.disk());
+            contents.clear();
+            load(then);
+        });
+    }
+
+    private void retire() {
+        waiting.clear();
+        record().retire(annals);
+    }
+
+    private void load(Consumer<Opened> then) {
+        record = SigningRecord.open(platform, scheme, segmentBytes, contents);
+        if (record == null) {
+            LOG.log(Level.WARNING, "fenced: the signing record is missing or damaged, so a new voting key is made");
+            annals.keep(contents.headers(), List.of()); // As far as the record could be read.
+            renew();
+        }
+        handOver(then);
     }
 
     /// Destroys the key for good, with whatever it had not signed yet, and makes a fresh one.
     public void fence(Consumer<Opened> then) {
         onDisk(() -> {
-            waiting.clear();
-            record().retire(annals);
+            retire();
             renew();
             handOver(then);
         });

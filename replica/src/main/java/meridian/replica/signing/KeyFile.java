@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The voting key's secret seed on disk: a version, the seed, and a checksum.
 final class KeyFile {
-    private static final String NAME = "voting.key";
+    private static final String NAME = SigningRecord.KEY_FILE;
     private static final String PARTIAL = "voting.key.new";
     private static final int VERSION = 1;
     private static final int BYTES = 1 + SignatureScheme.SEED_BYTES + Hash.BYTES;
@@ -48,7 +48,14 @@ final class KeyFile {
         folder.sync();
     }
 
+    /// The file may have a second name, so it is emptied first.
     static void destroy(Disk folder) {
+        if (folder.list().contains(NAME)) {
+            try (var file = folder.open(NAME)) {
+                file.truncate(0);
+                file.sync();
+            }
+        }
         folder.delete(NAME);
         folder.sync();
     }

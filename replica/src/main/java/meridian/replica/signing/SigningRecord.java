@@ -1,5 +1,6 @@
 package meridian.replica.signing;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -36,8 +37,11 @@ public final class SigningRecord {
     /// The folder within a node's data. A backup must leave it out.
     public static final String FOLDER = "signing";
 
+    public static final String KEY_FILE = "voting.key";
+
     private static final String JOURNAL = "journal";
     private static final int FIRST_SEGMENT_BYTES = 4096;
+    private static final int COPY_BYTES = 1 << 20;
     private static final int MARKS_V1 = 1;
     private static final int BLOCK = 2;
     private static final int MARKS_V2 = 3;
@@ -89,10 +93,7 @@ public final class SigningRecord {
     /// one comes last, so a crash never leaves a key beside a record that is not its own.
     public static PublicKey create(Disk data, SignatureScheme scheme, RandomGenerator random) {
         Disk folder = data.folder(FOLDER);
-        Disk journal = folder.folder(JOURNAL);
-        KeyFile.destroy(folder);
-        journal.list().forEach(journal::delete);
-        journal.sync();
+        Disk journal = emptied(folder);
         var seed = new byte[SignatureScheme.SEED_BYTES];
         random.nextBytes(seed);
         Signer signer = scheme.signer(seed);
@@ -101,6 +102,46 @@ public final class SigningRecord {
         }
         KeyFile.store(folder, seed);
         return signer.key();
+    }
+
+    /// Destroys the key, and returns the folder of its journal, empty.
+    private static Disk emptied(Disk folder) {
+        Disk journal = folder.folder(JOURNAL);
+        KeyFile.destroy(folder);
+        journal.list().forEach(journal::delete);
+        journal.sync();
+        return journal;
+    }
+
+    /// Moves a key and its record to another data folder, and destroys whatever was there. A crash may lose the key,
+    /// and never leaves it in both.
+    static void move(Disk from, Disk to) {
+        byte[] seed = KeyFile.load(from.folder(FOLDER));
+        Disk source = from.folder(FOLDER).folder(JOURNAL);
+        Disk journal = emptied(to.folder(FOLDER));
+        if (seed == null) return;
+        source.list().forEach(name -> copy(name, source, journal));
+        journal.sync();
+        var _ = emptied(from.folder(FOLDER));
+        KeyFile.store(to.folder(FOLDER), seed);
+    }
+
+    private static void copy(String name, Disk from, Disk to) {
+        var buffer = ByteBuffer.allocate(COPY_BYTES);
+        try (var original = from.open(name);
+                var copy = to.open(name)) {
+            for (long offset = 0; offset < original.size(); offset += COPY_BYTES) {
+                original.read(offset, buffer.clear());
+                copy.write(offset, buffer.flip());
+            }
+            copy.sync();
+        }
+    }
+
+    /// The voting key in a data folder, or null if that is missing or damaged.
+    public static @Nullable PublicKey keyIn(Disk data, SignatureScheme scheme) {
+        byte[] seed = KeyFile.load(data.folder(FOLDER));
+        return seed == null ? null : scheme.signer(seed).key();
     }
 
     /// Replaces the key of a stopped node, after copying to its annals what a fork may be traced through.

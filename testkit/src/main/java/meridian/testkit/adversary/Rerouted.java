@@ -22,6 +22,11 @@ record Rerouted(Platform platform, Network network) implements Platform {
     }
 
     @Override
+    public @Nullable Disk standIn() {
+        return platform.standIn();
+    }
+
+    @Override
     public @Nullable ObjectStore objectStore() {
         return platform.objectStore();
     }

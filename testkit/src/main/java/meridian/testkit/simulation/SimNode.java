@@ -62,6 +62,7 @@ public final class SimNode extends Host {
     private @Nullable SimBucket bucket;
     private @Nullable Replica replica;
     private @Nullable Hijack hijack;
+    private @Nullable Volume hidden;
     private @Nullable Supplier<? extends Adversary> adversary;
     private boolean hasOpeningBalances = true;
     private boolean mayBeFenced;
@@ -209,8 +210,16 @@ public final class SimNode extends Host {
         kill();
         note("gets another disk");
         expectFence();
+        hidden = null;
         volume = image.copy();
         isOfEarlierRelease &= !hasMarkedFolder();
+    }
+
+    /// The same for a volume that was missing when the node was [wiped][#wipe], and now hides the folder of that start.
+    public void mount(Volume image) {
+        Volume below = volume;
+        restore(image);
+        hidden = below;
     }
 
     /// Flips a bit in one of the files whose path matches. Returns whether there was one.
@@ -251,6 +260,7 @@ public final class SimNode extends Host {
                 command,
                 (_, _) -> {},
                 volume.diskOf(command),
+                null,
                 objectStoreOf(command),
                 machine.dice().fork());
         T result = step.apply(new StoppedReplica(
@@ -306,6 +316,7 @@ public final class SimNode extends Host {
                 life,
                 network,
                 new Release(volume.diskOf(life), life, nextSwitch, isOfEarlierRelease, this::requireSwitchIsDue),
+                hidden == null ? null : hidden.diskOf(life),
                 objectStoreOf(life),
                 machine.dice().fork()));
         SignatureScheme scheme =

@@ -15,8 +15,10 @@ record SimPlatform(
         SimProcess process,
         Network network,
         Disk disk,
+        @Nullable Disk standIn,
         @Nullable ObjectStore objectStore,
-        RandomGenerator random) implements Platform {
+        RandomGenerator random)
+        implements Platform {
     @Override
     public Loop loop(String name) {
         return process.loop(name);

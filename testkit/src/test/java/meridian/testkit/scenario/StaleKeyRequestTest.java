@@ -2,24 +2,26 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import meridian.protocol.act.Act;
+import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.wire.Bytes;
-import meridian.testkit.KnownBug;
+import meridian.replica.signing.SigningRecord;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.disk.Volume;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,7 +65,7 @@ class StaleKeyRequestTest {
     /// The next view must keep that block, and in it the request is fresh for ever.
     @Test
     void norDoesItLoseItsKeyToARequestThatWasProposedJustAsTheQuorumWent() {
-        loseTheQuorumAt(_ -> true);
+        loseTheQuorumAt(_ -> true, SimNode::restore);
     }
 
     /// A leader goes on proposing for a moment after its quorum has gone, so no request must exist then.
@@ -92,11 +94,67 @@ class StaleKeyRequestTest {
         assertTrue(requests.stream().allMatch(offer -> isNotice(offer.act())));
     }
 
-    /// The others were a quorum, and for all that two of them know the new key has voted. See the journal.
+    /// Its own vote then completes the grant, and it goes on with the key of the start without its volume.
     @Test
-    @KnownBug("it lost its key")
     void norToOneThatAQuorumOfTheOthersHadBegunToGrant() {
-        loseTheQuorumAt(act -> !isNotice(act));
+        loseTheQuorumAt(act -> !isNotice(act), SimNode::mount);
+    }
+
+    @ParameterizedTest(name = "{0} members, seed {1}")
+    @CsvSource({"4, 1", "4, 2", "4, 3", "7, 1"})
+    void aBareQuorumServesWhenTheVolumeReturnsAfterTheNewKeyHasVoted(int size, int seed) {
+        Consortium consortium = Simulation.withSeed(seed).cores(size).banks(2).start();
+        SimNode member = loseFOthersOnceItsNewKeyVotes(consortium, SimNode::mount);
+
+        consortium.within(Plots.PROMISED).awaitService();
+        assertTrue(member.holdsKeyInForce());
+        assertEquals(2, consortium.committee().epoch());
+    }
+
+    /// As when a ceremony has replaced the volume's key. No key of the old ledger may then come back.
+    @Test
+    void aKeyThatTheLedgerHasNotRetiredGivesWayToNone() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        var offered = new ArrayList<PublicKey>();
+        SimNode member = loseFOthersOnceItsNewKeyVotes(consortium, (node, volume) -> {
+            offered.add(SigningRecord.create(volume.disk(), consortium.domain().scheme(), consortium.newDice()));
+            node.mount(volume);
+        });
+
+        consortium.runFor(Plots.PROMISED);
+        assertEquals(offered.getFirst(), member.replica().orderingReport().votingKey());
+    }
+
+    /// The record of the key in force is lost, so the member counts as down.
+    @Test
+    void ifTheOtherFolderIsGoneItWaitsOnlyUntilOneMoreMemberReturns() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        SimNode member = loseFOthersOnceItsNewKeyVotes(consortium, SimNode::restore);
+        consortium.runFor(Plots.PROMISED);
+        assertFalse(member.isVoting());
+
+        consortium.startAll();
+        consortium.within(Plots.PROMISED).awaitService();
+    }
+
+    private static SimNode loseFOthersOnceItsNewKeyVotes(
+            Consortium consortium, BiConsumer<SimNode, Volume> volumeReturns) {
+        List<SimNode> members = consortium.members();
+        SimNode member = members.get(1);
+        consortium.startTraffic(20);
+        member.kill();
+        var volume = member.disk().copy();
+        member.wipe();
+        member.start();
+        consortium.await("its new key votes", member::isVoting);
+        members.reversed().subList(0, consortium.committee().faults()).forEach(SimNode::kill);
+        consortium.runFor(ofSeconds(3));
+        Plots.assertServes(consortium);
+        member.cutPower();
+        volumeReturns.accept(member, volume);
+        consortium.runFor(ofSeconds(5));
+        member.start();
+        return member;
     }
 
     private static boolean isNotice(Bytes act) {
@@ -104,7 +162,7 @@ class StaleKeyRequestTest {
                 && key.dated().isNotice();
     }
 
-    private static void loseTheQuorumAt(Predicate<Bytes> act) {
+    private static void loseTheQuorumAt(Predicate<Bytes> act, BiConsumer<SimNode, Volume> volumeReturns) {
         Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
         SimNode member = consortium.members().get(1);
         SimNode last = consortium.members().getLast();
@@ -121,16 +179,14 @@ class StaleKeyRequestTest {
         consortium.runFor(ofMillis(5));
         last.kill();
         consortium.runFor(ofSeconds(1));
-        member.restore(volume);
+        volumeReturns.accept(member, volume);
         consortium.runFor(ofSeconds(15));
 
         member.start();
 
         consortium.runFor(ofSeconds(3));
-        promise(() -> {
-            assertTrue(member.holdsKeyInForce(), "it lost its key");
-            consortium.within(Plots.PROMISED).awaitService();
-        });
+        assertTrue(member.holdsKeyInForce(), "it lost its key");
+        consortium.within(Plots.PROMISED).awaitService();
     }
 
     private SimNode missItsVolumeOnce(Consortium consortium, int awayMillis) {
