@@ -1,4 +1,4 @@
-# A large young ledger restarted from its genesis
+# A young ledger restarted from its genesis
 
 **Found by** a profile of [a large restart](../large-restart.md), and again in the members' logs of the drill `blackout` on six cores.
 
@@ -7,12 +7,12 @@
 **Cause.** A member's snapshot was due after 512 blocks or 625,000 units of work, the first one too. A crowded host makes few and large blocks, so that was half a minute of load. The large unit suits
 whole snapshots, but it also spaced those of changes, whose cost does not grow with the state.
 
-**Fix.** Above about 1.25 million accounts, a member that has no snapshot takes one at its first block. And it writes changes as often as a small ledger's member does.
+**Fix.** A member that has no snapshot takes one at its first block. And it writes changes as often as a small ledger's member does.
 In the drill, that member then replayed 22, 39 and 3 blocks. [The 10 s are still missed](../quorum-first.md), and 100 million accounts were not timed.
 
-A smaller ledger still has no snapshot at first. Its genesis opens quickly. Taking one there too changes the files of nearly every test of real processes, and those were not all run with it.
+At first this held only above 1.25 million accounts. It now holds at every size, unless `snapshot_operations` is below 50,000, which brings the first one soon in any case.
 
-**Tests.** `BlackoutTest.aLargeLedgerHasASnapshotFromItsFirstSeconds`, and in `SnapshotScheduleTest` `aMemberWithoutASnapshotTakesOneAtOnce` and
+**Tests.** `BlackoutTest.aLargeLedgerHasASnapshotFromItsFirstSeconds` and `aYoungLedgerHasASnapshotToRestartFrom`, and in `SnapshotScheduleTest` `aMemberWithoutASnapshotTakesOneAtOnce` and
 `fewAndLargeBlocksLeaveAMemberOnlySecondsToReplay`. Each failed before.
 
 **Cost.** One more whole snapshot in a member's life, of 66 MB with 15 million generated accounts. At 20,000 a second it writes 0.25 to 1 MB of changes every few seconds.

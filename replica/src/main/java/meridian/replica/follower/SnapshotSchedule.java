@@ -114,10 +114,10 @@ final class SnapshotSchedule {
         blocks = 0;
     }
 
-    /// Without a snapshot a restart opens the genesis and replays everything, and no changes can be stored. A small
-    /// state opens quickly, and gets its first one after little work in any case.
+    /// Without a snapshot a restart opens the genesis and replays everything, and no changes can be stored. Where
+    /// the operator has asked for very frequent ones, the first comes soon in any case.
     private boolean awaitsItsFirst() {
-        return frozenWork == 0 && part > leastPart;
+        return frozenWork == 0 && unit >= LEAST_PART;
     }
 
     /// Changes cost what the traffic does, so a large state is no reason to leave a member more to replay.

@@ -5,8 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import meridian.replica.follower.FollowerSettings;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Simulation;
@@ -64,14 +62,13 @@ class BlackoutTest {
 
     /// Without one it restarts from its genesis, which is far slower with many accounts. That time is not simulated.
     @Test
-    @KnownBug("it has no snapshot")
     void aYoungLedgerHasASnapshotToRestartFrom() {
         Consortium consortium = withSnapshotsEvery(USUAL_WORK);
         Plots.assertServes(consortium);
         consortium.runFor(Plots.PROMISED);
 
         var snapshots = consortium.leader().replica().follower().snapshots().offers();
-        ExpectedFailure.promise(() -> assertFalse(snapshots.isEmpty(), "it has no snapshot"));
+        assertFalse(snapshots.isEmpty(), "it has no snapshot");
     }
 
     /// The quorum forms at each point of an opener's rounds of questions, and two members stay without a state.
