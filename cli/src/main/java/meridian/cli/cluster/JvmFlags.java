@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
 import meridian.server.process.LastingLogs;
+import meridian.server.process.LateOptimising;
 
 /// The JVM flags for one process: its role's set for a host of its own or for a shared one, or the sandbox's small set.
 /// The size of the ledger decides only the heap.
@@ -49,9 +50,22 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                     Stream.of("-XX:C1MaxInlineSize=10", "-XX:C1InlineStackLimit=2"), CHEAP_OPTIMISING.stream())
             .toList();
 
+    /// A restart hashes and unpacks hundreds of megabytes, ten times slower until these methods are optimised. So they
+    /// are exempt from [LateOptimising], and a thread that needs the innermost leaves its CPU to the compiler.
+    private static final List<String> HASHING_FIRST = Stream.of(
+                    "quiet",
+                    "BackgroundCompilation,sun.security.provider.SHA2::implCompress,false",
+                    "BackgroundCompilation,meridian.replica.storage.ChunkPacking::unpack,false",
+                    "CompileThresholdScaling,sun.security.provider.SHA2::implCompress,0.05",
+                    "CompileThresholdScaling,sun.security.provider.SHA2::implDigest,0.05",
+                    "CompileThresholdScaling,sun.security.provider.DigestBase::*,0.05",
+                    "CompileThresholdScaling,meridian.protocol.crypto.BulkHasher$OneByOne::add,0.05",
+                    "CompileThresholdScaling,meridian.replica.storage.ChunkPacking::unpack,0.05")
+            .map("-XX:CompileCommand="::concat)
+            .toList();
+
     /// For a watcher, which keeps nobody waiting. The compilers wait for five and ten times their usual counts, at
-    /// which
-    /// they took a sixth of its first minute.
+    /// which they took a sixth of its first minute.
     private static final List<String> LATE_COMPILING = List.of(
             "-XX:Tier3InvocationThreshold=1000",
             "-XX:Tier3MinInvocationThreshold=500",
@@ -161,6 +175,10 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
         flags.addAll(List.of("-XX:ActiveProcessorCount=" + cores, "-XX:CICompilerCount=2"));
         flags.addAll(kind == ProcessKind.WATCHER ? LATE_COMPILING : CHEAP_COMPILING);
         if (IS_LINUX) flags.add(TRIM_REGULARLY);
+        if (IS_LINUX && kind != ProcessKind.WATCHER) {
+            flags.addAll(LateOptimising.flags());
+            flags.addAll(HASHING_FIRST);
+        }
         return flags;
     }
 

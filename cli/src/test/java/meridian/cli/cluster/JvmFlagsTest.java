@@ -1,6 +1,7 @@
 package meridian.cli.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,8 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import meridian.cli.CommandFailure;
+import meridian.server.process.LateOptimising;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +64,32 @@ class JvmFlagsTest {
             assertTrue(flags.requireMemory("it").orElseThrow().contains("needs 2304 MiB"));
             assertTrue(size("-Xms", flags) <= 300, flags.toString());
             assertTrue(size("-Xmx", flags) > 1700, "the node would refuse this heap");
+        }
+    }
+
+    @Test
+    void whatBanksWaitForOnASharedHostOptimisesLittleWhileItStarts() {
+        for (ProcessKind kind : List.of(ProcessKind.CORE, ProcessKind.STANDBY, ProcessKind.GATEWAY)) {
+            assertEquals(
+                    OS.LINUX.isCurrentOs(), flags(kind, 6, 32_768, 11).list().containsAll(LateOptimising.flags()));
+        }
+    }
+
+    /// The JVM ignores a command for a method that has been renamed.
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theMethodsThatAreOptimisedFirstExist() throws ClassNotFoundException {
+        List<String[]> named = flags(ProcessKind.CORE, 6, 32_768, 11).list().stream()
+                .filter(flag -> flag.contains("::"))
+                .map(flag -> flag.split(",|::", -1))
+                .toList();
+
+        assertFalse(named.isEmpty());
+        for (String[] parts : named) {
+            assertTrue(
+                    Stream.of(Class.forName(parts[1]).getDeclaredMethods())
+                            .anyMatch(method -> List.of("*", method.getName()).contains(parts[2])),
+                    parts[1] + " has no " + parts[2]);
         }
     }
 

@@ -27,6 +27,7 @@ public record Launch(Path settings, @Nullable Path data) {
         announceListening(start.apply(parse(arguments)));
         HeapToucher.start();
         LateNiceness.start();
+        LateOptimising.start();
         Thread.currentThread().join();
     }
 
