@@ -211,8 +211,9 @@ public final class Api {
             Set<String> parameters,
             boolean isCostly,
             Endpoint endpoint) {
-        BiFunction<Request, Caller, Work> work =
-                (head, caller) -> method.equals("GET") ? Work.READ : isCostly ? Work.OTHER : writeOf(head, caller);
+        BiFunction<Request, Caller, Work> work = Api::writeOf;
+        if (method.equals("GET")) work = (_, _) -> Work.READ;
+        else if (scopes.contains(Scope.OPERATE)) work = (_, _) -> Work.OPERATING;
         route(method, pattern, scopes, parameters, isCostly, work, endpoint);
     }
 

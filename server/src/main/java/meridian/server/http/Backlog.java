@@ -17,7 +17,7 @@ final class Backlog {
     static final long BURST_BYTES = 2 << 20;
 
     /// Longer than a change of leader or a failover takes.
-    private static final double STALL_SECONDS = 3;
+    static final double STALL_SECONDS = 3;
 
     private static final double PEAK_MEMORY_NANOS = 10e9;
     private static final double HORIZON_NANOS = 500e6;
@@ -56,9 +56,8 @@ final class Backlog {
         void served(long now) {
             synchronized (Backlog.this) {
                 if (!leave()) return;
-                perSecond = perSecond(now) + bytes * 1e9 / HORIZON_NANOS;
-                peakPerSecond = Math.max(peakPerSecond(now), perSecond);
-                servedNanos = now;
+                rate.add(bytes, now);
+                peak.raiseTo(rate.perSecond(now), now);
                 if (isAlone) unloadedWaitNanos = now - sinceNanos;
             }
         }
@@ -85,11 +84,10 @@ final class Backlog {
     }
 
     private final SequencedSet<Entry> waiting = new LinkedHashSet<>();
+    private final RecentRate rate;
+    private final RecentRate peak;
     private long openBytes;
     private long waitingBytes;
-    private double perSecond;
-    private double peakPerSecond;
-    private long servedNanos;
     private long refusedNanos;
     private long shutUntilNanos;
 
@@ -97,7 +95,9 @@ final class Backlog {
     private long unloadedWaitNanos;
 
     Backlog(long now) {
-        servedNanos = shutUntilNanos = now;
+        rate = new RecentRate(HORIZON_NANOS, now);
+        peak = new RecentRate(PEAK_MEMORY_NANOS, now);
+        shutUntilNanos = now;
         refusedNanos = now - CALM_AFTER_NANOS;
     }
 
@@ -118,19 +118,11 @@ final class Backlog {
     private boolean isOverloaded(long now) {
         return waitingBytes > BURST_BYTES
                 && now - waiting.getFirst().sinceNanos > GRACE_NANOS
-                && waitingBytes > STALL_SECONDS * peakPerSecond(now);
+                && waitingBytes > STALL_SECONDS * peak.perSecond(now);
     }
 
     private boolean isAtItsLimit(long now) {
         double horizonNanos = Math.clamp(1.25 * unloadedWaitNanos, HORIZON_NANOS, LONGEST_HORIZON_NANOS);
-        return now - shutUntilNanos < 0 || openBytes > Math.max(LEAST_BYTES, perSecond(now) * horizonNanos / 1e9);
-    }
-
-    private double perSecond(long now) {
-        return perSecond * Math.exp((servedNanos - now) / HORIZON_NANOS);
-    }
-
-    private double peakPerSecond(long now) {
-        return peakPerSecond * Math.exp((servedNanos - now) / PEAK_MEMORY_NANOS);
+        return now - shutUntilNanos < 0 || openBytes > Math.max(LEAST_BYTES, rate.perSecond(now) * horizonNanos / 1e9);
     }
 }

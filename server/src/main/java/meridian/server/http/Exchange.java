@@ -38,6 +38,7 @@ final class Exchange {
     private @Nullable CompletionStage<Response> work;
     private volatile @Nullable Turns turn;
     private Door.@Nullable Pass pass;
+    private Workload.@Nullable Job job;
     private boolean isPutOff;
 
     Exchange(Request request, Handler handler, Party party, int maxBodyBytes) {
@@ -50,10 +51,30 @@ final class Exchange {
 
     /// @throws HttpError if it is a write, and would wait too long
     void passDoor(long announcedBytes) {
-        if (request.work() != Work.OTHER && request.work() != Work.READ)
-            pass = party.door().enter(request.work(), announcedBytes, System.nanoTime());
-        if (request.work() == Work.WRITE_OR_REPLY && party.door().refusesWrites(System.nanoTime()))
-            request.setOverloaded();
+        if (!request.work().isWrite()) return;
+        long now = System.nanoTime();
+        pass = party.door().enter(request.work(), announcedBytes, now);
+        if (request.work() == Work.WRITE_OR_REPLY && party.door().refusesWrites(now)) request.setOverloaded();
+        if (takesTime() && !party.workload().admits(withCopies(room), now)) refuseForTime();
+    }
+
+    private boolean takesTime() {
+        return request.work().isWrite() && request.work() != Work.WRITE_IN_OUTAGE;
+    }
+
+    private long withCopies(long bytes) {
+        return bytes * (1 + request.copiesOfBody());
+    }
+
+    private void startJob() {
+        job = party.workload().tryStart(withCopies(bodyBytes), System.nanoTime());
+        if (job == null) refuseForTime();
+    }
+
+    private void refuseForTime() {
+        if (request.work() != Work.WRITE_OR_REPLY)
+            throw overloaded("writes need more than its part of the time that all callers share");
+        request.setOverloaded();
     }
 
     /// Its body has come, or the server is holding it back.
@@ -136,6 +157,7 @@ final class Exchange {
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
         waitsForServer();
+        if (takesTime()) startJob();
         work = run(channel, reads, patience, onStarted);
         work.whenComplete((response, failure) -> {
             leaveDoor(failure == null);
@@ -185,6 +207,8 @@ final class Exchange {
             Departure.requireCaller(channel, whole);
             CompletionStage<Response> begun = handler.handle(whole);
             if (pass != null) pass.taken(System.nanoTime());
+            // Any other write may wait for one that needs its room.
+            if (job != null && request.work() != Work.WRITE) job.end();
             return begun;
         };
         return Handler.start(forItsCaller, request);
@@ -195,6 +219,9 @@ final class Exchange {
         if (request.isTurnedAway()) pass.turnedAway(System.nanoTime());
         else if (isAnswered) pass.answered(System.nanoTime());
         pass.leave();
+        if (job == null) return;
+        if (isAnswered && !request.isTurnedAway()) job.answered(System.nanoTime());
+        else job.end();
     }
 
     /// On a thread of the party, which stays free for its answers while this waits.
@@ -259,6 +286,7 @@ final class Exchange {
 
     private void giveBack() {
         if (pass != null) pass.leave();
+        if (job != null) job.end();
         party.bytes().giveBack(charged.get());
         heap.release();
         Turns held = turn;

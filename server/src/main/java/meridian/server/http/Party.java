@@ -19,6 +19,7 @@ final class Party {
     private final TokenBucket discards;
     private final Quota bytes;
     private final Budget.Share heap;
+    private final Workload.Share workload;
     private final Quota connections;
     private final TokenBucket uploads;
     private final TokenBucket expansions;
@@ -32,6 +33,7 @@ final class Party {
     Party(
             Quota bytes,
             Budget.Share heap,
+            Workload.Share workload,
             Quota connections,
             long bytesPerSecond,
             long nanosPerSecond,
@@ -47,6 +49,7 @@ final class Party {
         this.nanosPerSecond = nanosPerSecond;
         this.bytes = bytes;
         this.heap = heap;
+        this.workload = workload;
         this.connections = connections;
         this.workers = workers;
     }
@@ -68,6 +71,11 @@ final class Party {
     /// The same by the memory that handling them takes, of which the process has one budget for all parties.
     Budget.Share heap() {
         return heap;
+    }
+
+    /// Its writes by the time that they take, of which the process also has only so much.
+    Workload.Share workload() {
+        return workload;
     }
 
     Quota connections() {

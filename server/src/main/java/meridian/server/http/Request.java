@@ -8,7 +8,9 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -28,8 +30,12 @@ public final class Request {
 
     /// The line itself, and its decoded path and parameters.
     private static final int COPIES_OF_A_URL = 4;
+    /// The collector would have to copy all the others for each request that waits, and every party pays for that.
+    private static final List<String> KEPT_HEADERS = List.of("content-type", "host", "origin");
 
-    private final HttpRequest head;
+    private final String method;
+    private final Map<String, String> headers = HashMap.newHashMap(KEPT_HEADERS.size());
+    private final int headBytes;
     private Executor thread;
     private @Nullable Party party;
     private String route = "";
@@ -56,7 +62,9 @@ public final class Request {
 
     Request(HttpRequest head, Executor thread) {
         this.thread = thread;
-        this.head = head;
+        method = head.method().name();
+        headBytes = bytesOf(head);
+        for (String name : KEPT_HEADERS) headers.computeIfAbsent(name, head.headers()::get);
         this.token = tokenIn(head.headers().get(HttpHeaderNames.AUTHORIZATION));
         try {
             var uri = new QueryStringDecoder(withoutOrigin(head.uri()));
@@ -106,7 +114,7 @@ public final class Request {
     }
 
     public String method() {
-        return head.method().name();
+        return method;
     }
 
     public String path() {
@@ -120,8 +128,9 @@ public final class Request {
         return value;
     }
 
+    /// Only `Content-Type`, `Host` and `Origin` are kept.
     public @Nullable String header(String name) {
-        return head.headers().get(name);
+        return headers.get(name.toLowerCase(Locale.ROOT));
     }
 
     @Nullable
@@ -252,8 +261,12 @@ public final class Request {
         heap = hold;
     }
 
-    /// About the memory that the head takes.
+    /// About the memory that reading the head took.
     int headBytes() {
+        return headBytes;
+    }
+
+    private static int bytesOf(HttpRequest head) {
         int bytes = COPIES_OF_A_URL * head.uri().length();
         for (var all = head.headers().iteratorCharSequence(); all.hasNext(); ) {
             var header = all.next();

@@ -191,8 +191,11 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         party = shares.of(named);
         boolean isKnown = shares.isKnown(party);
         boolean isFirst = isKnown && owners.isEmpty();
-        if (isFirst) takeConnection();
+        boolean lacksConnection = isFirst && !tryTakeConnection();
+        if (lacksConnection) manner = manner.last();
         Routes.Handler handler = routes.admit(request);
+        if (request.work() == Work.OPERATING) party = shares.operatorOf(party);
+        if (lacksConnection) takeConnection();
         if (isKnown && request.work() == Work.READ) {
             party = shares.readerOf(party);
             if (isFirst) takeConnection();
@@ -206,17 +209,21 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         else countUncharged();
         holdsBackTheNext |= current.isCostly();
         if (current.isCostly()) channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_BYTES);
-        manner = asked;
+        if (!lacksConnection) manner = asked;
         if (awaitsContinue) responses.sendContinue();
     }
 
     private void takeConnection() {
-        if (!party.connections().tryTake(1)) {
-            manner = manner.last();
-            throw Exchange.overloaded("connections fill its share");
-        }
+        if (tryTakeConnection()) return;
+        manner = manner.last();
+        throw Exchange.overloaded("connections fill its share");
+    }
+
+    private boolean tryTakeConnection() {
+        if (!party.connections().tryTake(1)) return false;
         owners.add(party);
         lobby.leave(channel);
+        return true;
     }
 
     private void dispatch(Exchange exchange) {

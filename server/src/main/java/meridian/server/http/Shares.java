@@ -26,9 +26,12 @@ final class Shares {
     private static final long STRANGERS_NANOS_PER_SECOND = 250_000_000;
     private static final long STRANGERS_BYTES_PER_SECOND = 8 << 20;
     private static final long STRANGERS_COSTLY_PER_SECOND = 20;
+    /// Used only while their party can open no other.
+    private static final int OPERATORS_CONNECTIONS = 2;
 
     private final Map<String, Party> parties = new HashMap<>();
     private final Map<Party, Party> readers = new HashMap<>();
+    private final Map<Party, Party> operators = new HashMap<>();
     private final Map<EventLoop, ReadQueue> readQueues = new ConcurrentHashMap<>();
     private final Party strangers;
     private final int lobbySeats;
@@ -53,10 +56,13 @@ final class Shares {
         var readersConnections = new AtomicLong(commonConnections.get() / 2);
         var readersBytes = new AtomicLong(limits.commonBytes());
         var neighbours = new Neighbours(System.nanoTime());
+        var workload = new Workload(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+        var nothing = new AtomicLong();
         for (String name : names) {
             var party = new Party(
                     new Quota(ownBytes, commonBytes),
                     limits.heap().newShare(),
+                    workload.newShare(),
                     new Quota(ownConnections, commonConnections),
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
@@ -69,17 +75,30 @@ final class Shares {
                     new Party(
                             new Quota(ownBytes, readersBytes),
                             limits.heap().newShare(),
+                            workload.newShare(),
                             new Quota(ownConnections / 2, readersConnections),
                             PARTY_BYTES_PER_SECOND,
                             PARTY_NANOS_PER_SECOND,
                             Long.MAX_VALUE,
                             threads("http-reads-" + name, Integer.MAX_VALUE),
                             neighbours));
+            operators.put(
+                    party,
+                    new Party(
+                            new Quota(ownBytes, nothing),
+                            limits.heap().newShare(),
+                            workload.newShare(),
+                            new Quota(OPERATORS_CONNECTIONS, nothing),
+                            STRANGERS_BYTES_PER_SECOND,
+                            STRANGERS_NANOS_PER_SECOND,
+                            Long.MAX_VALUE,
+                            threads("http-operator-" + name, Integer.MAX_VALUE),
+                            neighbours));
         }
-        var nothing = new AtomicLong();
         strangers = new Party(
                 new Quota(ownBytes, nothing),
                 limits.heap().newShare(),
+                workload.newShare(),
                 new Quota(0, nothing),
                 STRANGERS_BYTES_PER_SECOND,
                 STRANGERS_NANOS_PER_SECOND,
@@ -107,6 +126,11 @@ final class Shares {
     /// that begins with one is charged to both.
     Party readerOf(Party party) {
         return readers.getOrDefault(party, party);
+    }
+
+    /// Who is charged for its [operating calls][Work#OPERATING].
+    Party operatorOf(Party party) {
+        return operators.getOrDefault(party, party);
     }
 
     ReadQueue readQueueOf(EventLoop thread) {

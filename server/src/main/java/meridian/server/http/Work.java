@@ -4,6 +4,8 @@ package meridian.server.http;
 public enum Work {
     /// Bounded only in memory.
     OTHER,
+    /// It may be what ends an overload, so it has a little memory and a few connections apart from its party's others.
+    OPERATING,
 
     /// It passes its party's [Door], and counts there until it has its answer.
     WRITE,
@@ -20,5 +22,9 @@ public enum Work {
     WRITE_IN_OUTAGE,
 
     /// It has memory, connections and threads apart from its party's writes, and takes its turn in a [ReadQueue].
-    READ
+    READ;
+
+    boolean isWrite() {
+        return this != OTHER && this != OPERATING && this != READ;
+    }
 }

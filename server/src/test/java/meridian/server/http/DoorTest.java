@@ -52,6 +52,7 @@ class DoorTest {
             head.countAs(Work.valueOf(head.pathParameter("work")));
             head.limitTime(new Request.TimeLimit(LONG, () -> null));
             if (head.pathParameter("what").equals("heavy")) head.weigh(1024);
+            if (head.pathParameter("what").equals("file")) head.expectCopiesOfBody(1 << 20);
             return switch (head.pathParameter("what")) {
                 case "pay" -> Handler.immediate(this::pay);
                 case "sort" ->
@@ -80,7 +81,7 @@ class DoorTest {
     }
 
     private Response spin(Request request) {
-        order.add(String.valueOf(request.header("authorization")));
+        order.add(Token.of("good").equals(request.token()) ? "good" : "greedy");
         for (long start = System.nanoTime(); System.nanoTime() - start < 2_000_000; ) Thread.onSpinWait();
         return OK;
     }
@@ -126,6 +127,35 @@ class DoorTest {
         backlogOf(request("POST /" + work + "/wait", "greedy", LARGE));
 
         assertEquals(200, status("POST /WRITE/pay", "greedy"));
+    }
+
+    @Test
+    void aFileThatTakesAllTheCoresHasAnotherPartysFileRefusedAndNotItsPayment() throws Exception {
+        Wire first = connect();
+        first.send(request("POST /WRITE/file", "greedy", 1 << 20));
+        started.acquire();
+
+        assertEquals(
+                429, connect().call(head("POST /WRITE/file", "good", 1 << 20)).status());
+        assertEquals(200, status("POST /WRITE/pay", "good"));
+
+        gate.complete(OK);
+        assertEquals(200, first.answer().status());
+        assertEquals(
+                200,
+                connect().call(request("POST /WRITE/file", "good", 1 << 20)).status());
+    }
+
+    @Test
+    void anOperatingCallPassesThoughItsPartysMemoryAndConnectionsAreFull() throws Exception {
+        connect().send(request("POST /OTHER/wait", "greedy", 8 << 20));
+        started.acquire();
+        assertEquals(429, status("POST /OTHER/pay", "greedy"));
+        assertEquals(200, status("POST /OPERATING/pay", "greedy"));
+
+        for (String said = ""; !said.contains("connections fill"); )
+            said = connect().call(request("POST /OTHER/pay", "greedy", 0)).body();
+        assertEquals(200, status("POST /OPERATING/pay", "greedy"));
     }
 
     @Test
@@ -185,7 +215,7 @@ class DoorTest {
         assertEquals(200, status("POST /READ/busy", "good"));
         for (Wire wire : storm) wire.answer();
 
-        assertTrue(order.indexOf("Bearer good") < order.size() - 1, order.toString());
+        assertTrue(order.indexOf("good") < order.size() - 1, order.toString());
         assertTrue(System.nanoTime() - start > 7_000_000L * (order.size() - 2));
     }
 

@@ -125,6 +125,16 @@ class HeldByRequestsTest {
     }
 
     @Test
+    void andKeepsOnlyThoseThatAHandlerReads() throws Exception {
+        routes.add(
+                "POST",
+                "/headers",
+                _ -> Handler.immediate(request ->
+                        Response.text(200, "text/plain", request.header("Content-Type") + " " + request.header("a"))));
+        assertEquals(1, count("text/xml null", request("/headers", "good", "a:b\r\nContent-Type: text/xml\r\n", 0)));
+    }
+
+    @Test
     void aBodyOfManyElementsLeavesTheSocketsThreadAndKeepsItsPlace() throws Exception {
         assertEquals(
                 40, count("200 OK", (request("/pay", "good", "", 9000) + request("/pay", "good", "", 1)).repeat(20)));

@@ -34,6 +34,7 @@ class PaceTest {
     private final Party party = new Party(
             plenty,
             Budget.unbounded().newShare(),
+            new Workload(1, 0).newShare(),
             plenty,
             BYTES_PER_SECOND,
             Long.MAX_VALUE,
