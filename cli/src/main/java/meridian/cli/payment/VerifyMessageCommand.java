@@ -86,7 +86,8 @@ public final class VerifyMessageCommand implements Subcommand {
                 .toList();
         var directory = Directory.forReceipt(genesisFile.resolveSibling(Directory.NAME), genesis.roster(), banks);
         var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
-        Payment payment = sealedBy(transfer, transactionsWith(transfer.id(), translator, genesis), genesis);
+        Payment payment =
+                sealedBy(transfer, receipt.value(), transactionsWith(transfer.id(), translator, genesis), genesis);
         // The payer's bank made the seal, and could have put it on any transfer.
         Instruction read = payment.instruction();
         Route route = payment.transaction().route();
@@ -150,12 +151,12 @@ public final class VerifyMessageCommand implements Subcommand {
                 .toList();
     }
 
-    private Payment sealedBy(Operation.Transfer transfer, List<Payment> withId, Genesis genesis) {
+    private Payment sealedBy(Operation.Transfer transfer, Receipt receipt, List<Payment> withId, Genesis genesis) {
         if (withId.isEmpty()) throw new CommandFailure(file + " has no transaction with the id " + transfer.id());
         try {
             var sealed = SealedTransaction.among(
                     withId, transfer.reference(), HexFormat.of().parseHex(salt), true);
-            SealedTransaction.caveatOn(transfer.reference(), sealed.seal(), genesis)
+            SealedTransaction.caveatOn(transfer.reference(), sealed.seal(), receipt, genesis)
                     .ifPresent(Terminal::note);
             return sealed.payment();
         } catch (MalformedException e) {

@@ -22,6 +22,7 @@ import meridian.gateway.iso.Verdict;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.Bytes;
@@ -107,10 +108,11 @@ final class Case {
         hasUetr = identity.hasUetr();
         amount = Translator.amountOf(transaction, genesis);
         seal = Seal.of(offer.keyId(), offer.salt().array(), transaction.content());
+        boolean hasLongRef = offer.hasLongRef() || FourthRules.holdUnder(genesis.rulesVersion());
         ticket = new Ticket(
                 payer,
                 offer.id(),
-                Ticket.Ref.of(payer, offer.id(), seal.reference(), amount),
+                Ticket.Ref.of(payer, offer.id(), seal.reference(), amount, hasLongRef),
                 offer.deadlineMs(),
                 seal.reference(),
                 offer.voucher());
@@ -165,6 +167,7 @@ final class Case {
     boolean isMadeBy(int payer, Note.Offer offer) {
         return ticket.payer() == payer
                 && ticket.deadlineMs() == offer.deadlineMs()
+                && ticket.voucher().equals(offer.voucher())
                 && xml.equals(offer.xml())
                 && seal.equals(Seal.of(offer.keyId(), offer.salt().array(), content));
     }

@@ -40,7 +40,7 @@ final class CaseNames {
 
     /// Empty unless it gives one of the gateway's.
     static String refIn(SystemVerdict verdict) {
-        return verdict.ref().startsWith(Ticket.Ref.PREFIX) ? verdict.ref() : "";
+        return Ticket.Ref.mayBe(verdict.ref()) ? verdict.ref() : "";
     }
 
     /// The system may have had it from another gateway, but a `TxId` alone could as well be a stranger's.

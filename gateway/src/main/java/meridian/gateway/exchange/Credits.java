@@ -24,7 +24,6 @@ import meridian.gateway.iso.EarlierPayments;
 import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
-import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
@@ -67,6 +66,9 @@ final class Credits {
         /// A credit was accepted if its reference says that this bank was asked.
 
         void credited(Fate credit, boolean wasAccepted);
+
+        /// Of one that did not seem to be accepted when it was read.
+        void creditedAfterAll(Fate credit);
 
         /// A page has been read through this height, and its credits are in the store.
         void advanced(long height);
@@ -174,13 +176,12 @@ final class Credits {
     Fate fateOf(Ticket ticket, long amount, List<Fate> known) {
         for (Fate fate : known) {
             if (fate.payer() != ticket.payer()) continue;
-            if (fate.ref().equals(ticket.ref()) && hasAllOf(ticket.seal(), fate)) return fate;
+            if (fate.ref().equals(ticket.ref())) return fate;
             // That the id went to something else than another offer does not say that it is not this one's.
             if (fate.verdict().equals(ID_REUSED)) continue;
             if (fate.verdict().equals(CANCELLED)) return endedBy(fate, ticket, amount, CANCELLED);
-            boolean paidAsMuch = fate.isCredit()
-                    && Ticket.Ref.of(ticket.payer(), ticket.id(), ticket.seal(), fate.amount())
-                            .equals(ticket.ref());
+            boolean paidAsMuch =
+                    fate.isCredit() && ticket.ref().isOf(ticket.payer(), ticket.id(), ticket.seal(), fate.amount());
             return endedBy(fate, ticket, amount, paidAsMuch ? OTHER_REF : ID_REUSED);
         }
         return null;
@@ -201,12 +202,9 @@ final class Credits {
                 Reference.NONE);
     }
 
-    /// A ref covers only what a short seal keeps of its hash. On an upgraded ledger an honest gateway can still write
-    /// one at any time after the switch, if it has been paused or its offer has been open since.
-    boolean hasAllOf(Reference seal, Fate fate) {
-        if (!fate.isCredit() || Seal.hasWholeHashOf(seal, fate.seal())) return true;
-        return !fate.seal().isLongSeal()
-                && !FourthRules.holdUnder(gateway.genesis().rulesVersion());
+    /// Its message has shown that what the feed took for a plain reference is a seal.
+    void shownToBeSealed(Fate credit) {
+        listener.creditedAfterAll(credit);
     }
 
     /// Keeps what a receipt has shown, which the feed does not.
@@ -273,7 +271,7 @@ final class Credits {
             for (UUID key : EarlierPayments.keysOf(entry, gateway.genesis()))
                 named.add(new FateStore.Named(Seal.shortName(key), Fate.ofCredit(entry, hasSeal)));
             if (!entry.payee() || !(isTransfer || entry.event() == FeedEntry.Event.HOLD_POSTED)) continue;
-            Fate credit = Fate.ofCredit(entry, hasSeal);
+            Fate credit = Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
             List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
             // A payer that signs without a gateway can use an id again, and must not change what was told of it.
             if (known.stream().noneMatch(fate -> fate.payer() == credit.payer()))

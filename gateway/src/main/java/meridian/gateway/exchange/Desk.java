@@ -61,6 +61,7 @@ final class Desk implements Credits.Listener {
 
     private static final int OVERDUE_AT_ONCE = 64;
     private static final String DUPLICATE = "AM05";
+    private static final String TOO_LATE = "AB05";
     private static final String NO_SUCH_ACCOUNT = "AC03";
 
     private final Gateway gateway;
@@ -247,12 +248,17 @@ final class Desk implements Credits.Listener {
         if (isTold && outcomes.isOwed(credit)) outcomes.add(Delivery.Ended.of(credit), false);
     }
 
+    @Override
+    public void creditedAfterAll(Fate credit) {
+        outcomes.add(Delivery.Ended.of(credit), false);
+    }
+
     /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it could
     /// be taken for the payment of its payer's open offer. No other bank can hide it.
     private boolean standsAlone(Fate credit) {
         return openUnder(credit.id()).stream()
                 .noneMatch(offer -> offer.ticket.payer() == credit.payer()
-                        && !(offer.ticket.ref().equals(credit.ref()) && credits.hasAllOf(offer.ticket.seal(), credit)));
+                        && !offer.ticket.ref().equals(credit.ref()));
     }
 
     private boolean isRetold(FeedEntry entry) {
@@ -284,6 +290,8 @@ final class Desk implements Credits.Listener {
             lapse(offer);
             return;
         }
+        // Until the switch, another of the bank's gateways may be one that cannot read its ticket.
+        if (offer.ticket.ref().isLong() && gateway.agents().fourth() == null) return;
         // The system sees one offer of a payment at a time.
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
             if (offer.waitsFor(other)) {
@@ -359,6 +367,10 @@ final class Desk implements Credits.Listener {
     }
 
     private void answer(Case offer) {
+        if ((offer.code == null || offer.isAccepted()) && credits.readMs() > notary.lastMsToPay(offer)) {
+            refuse(offer, TOO_LATE);
+            return;
+        }
         if (offer.isAccepted() && offer.isAdmitted && offer.account == null) offer.code = NO_SUCH_ACCOUNT;
         if (offer.code != null && !offer.isAccepted()) {
             notary.reject(offer, offer.code);

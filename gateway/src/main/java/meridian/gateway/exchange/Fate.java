@@ -47,12 +47,16 @@ public record Fate(
 
     /// Of either side of a transfer or a posted hold. A hold is never what was offered, whatever its reference.
     static Fate ofCredit(FeedEntry moved, boolean isSealed) {
+        return ofCredit(moved, isSealed, moved.reference().isLongSeal());
+    }
+
+    static Fate ofCredit(FeedEntry moved, boolean isSealed, boolean hasLongRef) {
         AccountId from = moved.payee() ? moved.counterparty() : moved.account();
         Reference seal = moved.event() == FeedEntry.Event.TRANSFER ? moved.reference() : Reference.NONE;
         return new Fate(
                 from.bank(),
                 moved.id(),
-                Ticket.Ref.of(from.bank(), moved.id(), seal, moved.amount()),
+                Ticket.Ref.of(from.bank(), moved.id(), seal, moved.amount(), hasLongRef),
                 moved.amount(),
                 Verdict.PAID,
                 moved.payee() ? moved.account() : moved.counterparty(),

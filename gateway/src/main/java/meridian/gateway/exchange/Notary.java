@@ -10,13 +10,15 @@ import java.util.SequencedSet;
 import meridian.client.Reservation;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
+import meridian.gateway.iso.ShortSeals;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.port.Loop;
 
 /// Sends the payee's verdicts, with one signature for all those of a tick. An acceptance leaves only once the payment
-/// is reserved for that payer: [on the ledger][Reservations], or before version 4 of the rules by a short lease of the
+/// is reserved for that payer: [on the ledger][Reservations], and before version 4 of the rules or with a short ref by
+/// a brief lease of the
 /// bank's writer. It belongs to the exchange's loop.
 final class Notary {
     /// Each tick costs a signature here, and a frame and a check at every payer in it.
@@ -57,6 +59,14 @@ final class Notary {
         planReserving();
     }
 
+    /// Whatever its deadline. The ledger then declines the transfer, so no acceptance leads to a short seal that the
+    /// feed would not count.
+    long lastMsToPay(Case offer) {
+        return offer.ticket.ref().isLong()
+                ? Long.MAX_VALUE
+                : ShortSeals.lastMs(gateway.agents().fourth());
+    }
+
     /// The feed has gone on, so what could not be reserved may now be.
     void tryAgain() {
         wanted.addAll(deferred);
@@ -83,7 +93,7 @@ final class Notary {
             if (fourth != null && !next.reservation.isReserved())
                 (reservations.mayTry(next) ? forLedger : deferred).add(next);
             else if (reservations.mayMissACredit(next)) deferred.add(next);
-            else if (needsLease) forWriter.add(next);
+            else if (needsLease || !next.ticket.ref().isLong()) forWriter.add(next);
             else sendAcceptance(next, next.ticket.deadlineMs());
         }
         reservations.advance(forLedger, each -> {
@@ -116,7 +126,8 @@ final class Notary {
         planReserving();
     }
 
-    private void sendAcceptance(Case offer, long payByMs) {
+    private void sendAcceptance(Case offer, long reservedMs) {
+        long payByMs = Math.min(reservedMs, lastMsToPay(offer));
         send(
                 offer,
                 new SignedVerdict.Word(

@@ -27,7 +27,10 @@ sealed interface Note extends Writable {
             .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
-    record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml) implements Note {
+    ///
+    /// @param hasLongRef is written only if it is true, which takes version 4 of the rules
+    record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml, boolean hasLongRef)
+            implements Note {
         static Offer read(Reader in) {
             UUID id = Ticket.readId(in);
             int keyId = in.u16() << Short.SIZE | in.u16();
@@ -37,13 +40,20 @@ sealed interface Note extends Writable {
                     new Bytes(in.raw(Seal.SALT_BYTES)),
                     in.u64(),
                     new Bytes(in.raw(Vouchers.BYTES)),
-                    new Bytes(in.bytes(in.remaining())));
+                    new Bytes(in.bytes(in.remaining())),
+                    in.remaining() > 0 && readMark(in));
+        }
+
+        private static boolean readMark(Reader in) {
+            MalformedException.require(in.bool(), "an offer with a short ref ends with its message");
+            return true;
         }
 
         @Override
         public void write(Writer out) {
             Ticket.writeId(out, id).u16(keyId >>> Short.SIZE).u16(keyId & 0xFFFF);
             out.raw(salt.array()).u64(deadlineMs).raw(voucher.array()).put(xml);
+            if (hasLongRef) out.bool(true);
         }
     }
 

@@ -210,10 +210,8 @@ final class Notices {
         var transaction = posted.soleTransfer().transactions().getFirst();
         Seal seal = Seal.of(paid.keyId(), paid.salt().array(), transaction.content());
         long amount = Translator.amountOf(transaction, gateway.genesis());
-        MalformedException.require(
-                credit.ref().equals(Ticket.Ref.of(from, paid.id(), seal.reference(), amount))
-                        && credits.hasAllOf(seal.reference(), credit),
-                "another was paid");
+        MalformedException.require(credit.ref().isOf(from, paid.id(), seal.reference(), amount), "another was paid");
+        if (!credit.isSealed()) credits.shownToBeSealed(credit);
         return new Delivery.Told(kind, from, credit.ref(), notice.xml(), credit, seal.salt(), paid.original());
     }
 }

@@ -101,17 +101,18 @@ record Offering(
         }
 
         @Override
-        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal) {
+        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal, boolean isLong) {
             int payee = payments.get(position).payeeBank();
             Instruction sent = pay.instruction();
-            Ticket ticket = vouchers.issue(payee, pay.id(), sent.amount(), seal, sent.deadlineMs());
+            LongFunction<Ticket> until =
+                    deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, isLong, deadlineMs);
+            Ticket ticket = until.apply(sent.deadlineMs());
             tickets.put(position, ticket);
             var terms = new Offers.Terms(ticket.ref(), pay.id(), requireNonNull(sent.from()), payee, sent.amount());
-            LongFunction<Ticket> again = deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, deadlineMs);
             var draft = new Offers.Draft(
                     sent.deadlineMs(),
                     latestMs(position),
-                    deadlineMs -> letterOf(position, again.apply(deadlineMs), seal));
+                    deadlineMs -> letterOf(position, until.apply(deadlineMs), seal));
             byte[] offer = letterOf(position, ticket, seal);
             return isUpToDateOn(payee)
                     .thenComposeAsync(
@@ -136,7 +137,8 @@ record Offering(
                     Bytes.fromHex(seal.salt(), Seal.SALT_BYTES),
                     ticket.deadlineMs(),
                     ticket.voucher(),
-                    new Bytes(cuttings.get(position))));
+                    new Bytes(cuttings.get(position)),
+                    ticket.ref().isLong()));
         }
 
         /// A suspension rejects an offer for good, so it counts only by a roster that is no older than the

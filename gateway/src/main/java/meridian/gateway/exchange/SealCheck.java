@@ -1,6 +1,7 @@
 package meridian.gateway.exchange;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.List;
@@ -8,8 +9,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.ShortSeals;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
@@ -19,8 +22,6 @@ import meridian.protocol.proof.Receipt;
 /// a hash can begin like a seal, so one that says that this bank accepted it must show more: it has the key of a
 /// transfer whose deadline was as near as an acceptance sets it, or its id is derived as a return's is.
 final class SealCheck {
-    /// For the transfers that were under way at the switch.
-    private static final long GRACE_MS = Duration.ofMinutes(1).toMillis();
 
     private static final long LONGEST_ACCEPTANCE_MS = Duration.ofSeconds(10).toMillis();
 
@@ -46,6 +47,10 @@ final class SealCheck {
     CompletableFuture<Predicate<FeedEntry>> of(List<FeedEntry> entries, Duration timeout) {
         if (shown.size() > MOST_KEYS) shown.clear();
         CompletableFuture<?> read = completedFuture(entries);
+        if (!entries.isEmpty()
+                && ShortSeals.mayHaveEndedUnseen(
+                        gateway.agents(), entries.getLast().timeMs()))
+            return failedFuture(new UnavailableException("the version of the rules is not proven up to this page"));
         for (FeedEntry entry : entries) {
             if (!hasFormOfSeal(entry) || !isInDoubt(entry)) continue;
             read = read.thenCompose(_ -> !isInDoubt(entry)
@@ -59,10 +64,15 @@ final class SealCheck {
     private boolean hasFormOfSeal(FeedEntry entry) {
         if (entry.event() != FeedEntry.Event.TRANSFER
                 || Seal.keyIdOf(entry.reference()).isEmpty()) return false;
-        if (entry.reference().isLongSeal()) return true;
+        return entry.reference().isLongSeal() || (mayBeShortSeal(entry) && Seal.isLikelyOfTransfer(entry.reference()));
+    }
+
+    /// Only such an entry has a short ref.
+    boolean mayBeShortSeal(FeedEntry entry) {
         CutOver fourth = gateway.agents().fourth();
-        boolean mayBeShort = fourth == null || (!fourth.isNone() && entry.timeMs() <= fourth.timeMillis() + GRACE_MS);
-        return mayBeShort && Seal.isLikelyOfTransfer(entry.reference());
+        return !entry.reference().isLongSeal()
+                && !CutOver.NONE.equals(fourth)
+                && entry.timeMs() <= ShortSeals.lastMs(fourth);
     }
 
     private boolean isInDoubt(FeedEntry entry) {

@@ -58,8 +58,8 @@ final class Vouchers {
         inAll = bucket(4 * INQUIRIES_PER_SECOND);
     }
 
-    Ticket issue(int payee, UUID id, long amount, Seal seal, long deadlineMs) {
-        var ref = Ticket.Ref.of(gateway.bank(), id, seal.reference(), amount);
+    Ticket issue(int payee, UUID id, long amount, Seal seal, boolean isLong, long deadlineMs) {
+        var ref = Ticket.Ref.of(gateway.bank(), id, seal.reference(), amount, isLong);
         Bytes voucher = requireNonNull(voucher(payee, id, ref, deadlineMs, seal.reference()));
         return new Ticket(gateway.bank(), id, ref, deadlineMs, seal.reference(), voucher);
     }

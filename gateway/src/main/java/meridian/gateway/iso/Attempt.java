@@ -132,7 +132,11 @@ final class Attempt {
 
     private CompletableFuture<Void> askAndWrite(int i, Asking asking) {
         CompletableFuture<Decision> asked = decisions[i] instanceof Decision.Pay pay
-                ? ledger.offLoop(asking.ask(i, pay, offered.computeIfAbsent(i, _ -> keys.seal(pay.content()))))
+                ? ledger.offLoop(asking.ask(
+                        i,
+                        pay,
+                        offered.computeIfAbsent(i, _ -> keys.seal(pay.content())),
+                        decider.payers().hasLongSeals()))
                 : completedFuture(decisions[i]);
         return asked.thenCompose(decision -> {
             decisions[i] = decision;

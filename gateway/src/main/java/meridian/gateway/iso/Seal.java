@@ -157,10 +157,19 @@ public record Seal(Reference reference, String salt, int mask) {
         return !hasTag(stored, REJECTION) && !hasTag(stored, REFUSED);
     }
 
-    /// What is the same in every transfer that a seal binds, by whichever route it was paid.
+    /// What is the same in every transfer that a seal binds, be it short or long.
     public static byte[] untagged(Reference stored) {
+        return afterTag(stored, NAME_AT);
+    }
+
+    /// The same with all 208 bits of the hash.
+    public static byte[] keyAndHash(Reference stored) {
+        return afterTag(stored, Reference.MAX_BYTES);
+    }
+
+    private static byte[] afterTag(Reference stored, int end) {
         byte[] bytes = stored.bytes();
-        return Arrays.copyOfRange(bytes, Math.min(Short.BYTES, bytes.length), Math.min(NAME_AT, bytes.length));
+        return Arrays.copyOfRange(bytes, Math.min(Short.BYTES, bytes.length), Math.min(end, bytes.length));
     }
 
     private static boolean hasTag(Reference stored, byte kind) {
@@ -201,7 +210,7 @@ public record Seal(Reference reference, String salt, int mask) {
 
     /// Whether a stored reference has all 208 bits of the hash of this seal.
     public static boolean hasWholeHashOf(Reference seal, Reference stored) {
-        return stored.hex().startsWith(seal.hex().substring(2 * Short.BYTES), 2 * Short.BYTES);
+        return Arrays.equals(keyAndHash(seal), keyAndHash(stored));
     }
 
     /// Of a stored seal. Empty for a transfer's, and for a rejection from before 3.0.0.

@@ -133,7 +133,7 @@ public record Settler(
             Duration timeout,
             Function<Attempt, CompletableFuture<List<Settlement>>> way) {
         var ledger = new LedgerCalls(gateway, earlier, nanoTime, executor, await, timeout);
-        return upToDate(instructions, ledger)
+        return upToDate(instructions, makesOffers, ledger)
                 .thenCompose(_ -> gateway.agents().cutOver() == null
                         ? CompletableFuture.allOf()
                         : keys.deposit().agree(gateway.post(), ledger, makesOffers))
@@ -164,7 +164,7 @@ public record Settler(
 
     /// An agent may have been registered a moment ago, or a day may have begun. Before the switch, it waits for the
     /// ledger's clock to pass the transactions' stamps. Without a quorum it goes on with what it knows.
-    private CompletableFuture<?> upToDate(List<Instruction> instructions, LedgerCalls ledger) {
+    private CompletableFuture<?> upToDate(List<Instruction> instructions, boolean makesOffers, LedgerCalls ledger) {
         Payers known = payersAt(gateway);
         List<Identity> toWrite = instructions.stream()
                 .filter(each -> each.obstacle() == null || each.obstacle().canReject())
@@ -178,7 +178,17 @@ public record Settler(
         }
         // With no proof yet it cannot know that its seals may be long.
         boolean isStale = (known.view().timeMillis() == 0 && !known.hasLongSeals())
+                || (!known.hasLongSeals()
+                        && instructions.stream()
+                                .anyMatch(each ->
+                                        ShortSeals.mayHaveEndedUnseen(known.view(), paidAtMs(each, makesOffers))))
                 || toWrite.stream().anyMatch(each -> known.bankOf(each) != gateway.bank() || !known.isDue(each));
         return isStale ? ledger.refresh() : completedFuture(known);
+    }
+
+    /// As far as it shows. With no quorum, one that is not offered must be refused at once.
+    private long paidAtMs(Instruction sent, boolean isOffered) {
+        if (isOffered) return sent.deadlineMs();
+        return gateway.status().quorum() ? Age.of(sent.identity(), zone).earliestMs() : 0;
     }
 }

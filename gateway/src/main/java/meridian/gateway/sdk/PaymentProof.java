@@ -122,9 +122,12 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         SignedVerdict verdict = null;
         if (file.has("verdict")) {
             if (seal == null) throw new MalformedException("a verdict goes with a salt");
-            var ref = Ticket.Ref.of(
-                    receipt.proof().bank(), receipt.operation().id(), seal.reference(), shownMessage.amount());
-            verdict = checkVerdict(file, verifier, receipt, ref, lines);
+            verdict = verdictIn(Json.text(file, "verdict"));
+            Ticket.Ref ref = verdict.word().ref();
+            require(
+                    ref.isOf(receipt.proof().bank(), receipt.operation().id(), seal.reference(), shownMessage.amount()),
+                    "the verdict is on another payment");
+            checkVerdict(verdict, file, verifier, receipt, lines);
             require(
                     !(status.detail().equals(BY_PAYEE) && verdict.word().accepts()),
                     "the verdict is not the rejection that the cancel follows");
@@ -134,7 +137,7 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         lines.addFirst(headline(status, Json.text(shown, "bank")));
         lines.add(proven.statement());
         lines.addAll(shownMessage.caveats(
-                status.equals(Verdict.PAID) ? receipt.operation() : null,
+                status.equals(Verdict.PAID) ? receipt : null,
                 seal,
                 verdict,
                 shown.path("to").asString("")));
@@ -151,11 +154,9 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
     }
 
     /// A roster from before the payment could hold a key that was revoked by then.
-    private static SignedVerdict checkVerdict(
-            JsonNode file, Verifier verifier, Receipt receipt, Ticket.Ref ref, List<String> lines) {
-        SignedVerdict verdict = verdictIn(Json.text(file, "verdict"));
+    private static void checkVerdict(
+            SignedVerdict verdict, JsonNode file, Verifier verifier, Receipt receipt, List<String> lines) {
         SignedVerdict.Word word = verdict.word();
-        require(word.ref().equals(ref), "the verdict is on another payment");
         require(
                 verdict.isUnderItsStamp()
                         && verdict.stamp().isValid(verifier.epochs().domain()),
@@ -168,13 +169,21 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         require(isOwnKey(verdict.stamp(), roster), "the verdict's key is not its bank's in this roster");
         AccountId account = verdict.account();
         if (receipt.operation() instanceof Operation.Transfer transfer)
-            require(word.accepts() && transfer.to().equals(account), "the transfer is not what the verdict accepts");
+            require(
+                    word.accepts()
+                            && transfer.to().equals(account)
+                            && word.ref()
+                                    .isOf(
+                                            receipt.proof().bank(),
+                                            transfer.id(),
+                                            transfer.reference(),
+                                            transfer.amount()),
+                    "the transfer is not what the verdict accepts");
         String name = roster.bank(payee).name();
         lines.add("%s %s, signed with its payment key of height %d"
                 .formatted(
                         name,
                         word.accepts() ? "accepted it for " + account.format(name) : "rejected it with " + word.code(),
                         proof.height()));
-        return verdict;
     }
 }

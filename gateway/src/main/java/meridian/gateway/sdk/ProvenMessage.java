@@ -163,22 +163,25 @@ record ProvenMessage(
     /// What a reader might take for proven, and is not. It fails if another bank than the message names was paid,
     /// or gave the verdict.
     ///
-    /// @param paid the transfer, if it is this message's and has applied
+    /// @param paid the receipt, if its transfer is this message's and has applied
     /// @param credited its account, as the receipt spells it
     List<String> caveats(
-            @Nullable Operation paid, @Nullable Seal seal, @Nullable SignedVerdict verdict, String credited) {
+            @Nullable Receipt paid, @Nullable Seal seal, @Nullable SignedVerdict verdict, String credited) {
         var lines = new ArrayList<String>();
         Route route = payment.transaction().route();
         var router =
                 new Router(translator.directory(), translator.payers().genesis().currency());
         int named = router.bankOf(route.payeeAgent());
-        if (paid instanceof Operation.Transfer transfer) {
+        if (paid != null && paid.operation() instanceof Operation.Transfer transfer) {
             require(
                     named < 0 || named == transfer.to().bank(),
                     "the money went to another bank than the message names, by the directory as it is now");
             if (seal != null)
                 SealedTransaction.caveatOn(
-                                transfer.reference(), seal, translator.payers().genesis())
+                                transfer.reference(),
+                                seal,
+                                paid,
+                                translator.payers().genesis())
                         .ifPresent(lines::add);
             if (!payment.message().totalsAgree())
                 lines.add("the header's totals are not what was paid, and the seal does not cover them");

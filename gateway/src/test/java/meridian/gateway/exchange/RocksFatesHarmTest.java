@@ -58,7 +58,7 @@ class RocksFatesHarmTest {
         return new Fate(
                 1,
                 id,
-                Ticket.Ref.of(1, id, Reference.NONE, 5),
+                Ticket.Ref.of(1, id, Reference.NONE, 5, true),
                 5,
                 Verdict.PAID,
                 new AccountId(0, 1),

@@ -142,8 +142,9 @@ class InboxApiTest extends MessagesOverHttp {
                 statusesWithReasons(post("B01", "/v1/pacs.008", sent).text()));
         assertEquals(List.of("ACSC"), send("B02", verdict(id, "RJCT", "")));
         assertEquals("1012.50", balance("B02-1"));
-        String spoiled =
-                Json.text(offer, "ticket").replace(Json.text(offer, "ref").substring(3), "0".repeat(32));
+        String spoiled = new StringBuilder(Json.text(offer, "ticket"))
+                .replace(36, 68, "0".repeat(32))
+                .toString();
         assertEquals(
                 "invalid_ticket",
                 ledger.asBank("B02", "/v1/inbox/" + spoiled, null).field("reason"));

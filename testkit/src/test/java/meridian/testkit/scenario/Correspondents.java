@@ -17,6 +17,7 @@ import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.genesis.Genesis;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.BankSystems;
@@ -28,11 +29,27 @@ import meridian.testkit.simulation.Simulation;
 final class Correspondents {
     static final Duration LONG = ofSeconds(25);
 
-    final Consortium consortium =
-            Simulation.withSeed(1).cores(4).standbys(2).watchers(0).banks(7).start();
-    final BankSystems systems = new BankSystems(consortium, consortium.newDice());
-    final SimGateway payer = consortium.bank(0).gateway();
-    final SimGateway payee = consortium.bank(PAYEE).gateway();
+    final Consortium consortium;
+    final BankSystems systems;
+    final SimGateway payer;
+    final SimGateway payee;
+
+    Correspondents() {
+        this(Genesis.LATEST_RULES);
+    }
+
+    Correspondents(int rules) {
+        consortium = Simulation.withSeed(1)
+                .rules(rules)
+                .cores(4)
+                .standbys(2)
+                .watchers(0)
+                .banks(7)
+                .start();
+        systems = new BankSystems(consortium, consortium.newDice());
+        payer = consortium.bank(0).gateway();
+        payee = consortium.bank(PAYEE).gateway();
+    }
 
     <T> T await(Consumer<Consumer<T>> call) {
         var results = new ArrayList<T>();

@@ -1,0 +1,51 @@
+package meridian.gateway.iso;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import meridian.protocol.agent.AgentView;
+import meridian.protocol.agent.CutOver;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.genesis.FourthRules;
+import meridian.protocol.genesis.Genesis;
+import meridian.protocol.proof.Handover;
+import org.jspecify.annotations.Nullable;
+
+/// When a seal of 32 bytes, and with it a ref of 128 bits, stops counting: a minute after the switch to version 4 of
+/// the rules.
+public final class ShortSeals {
+    /// For the payments that were under way at the switch.
+    private static final long GRACE_MS = Duration.ofMinutes(1).toMillis();
+
+    private ShortSeals() {}
+
+    /// The last ledger time at which one counts.
+    ///
+    /// @param fourth null before the switch
+    public static long lastMs(@Nullable CutOver fourth) {
+        return fourth == null ? Long.MAX_VALUE : fourth.isNone() ? 0 : fourth.timeMillis() + GRACE_MS;
+    }
+
+    /// Whether they may no longer count at this time, by a switch that is newer than the view.
+    public static boolean mayHaveEndedUnseen(AgentView view, long timeMs) {
+        return view.fourth() == null && timeMs > view.timeMillis() + GRACE_MS;
+    }
+
+    /// The switch as a receipt's handovers show it, or null. Only a new version of the rules or of the blocks ends an
+    /// epoch and changes no member, and each does so once.
+    static @Nullable CutOver switchAmong(List<Handover> handovers, Genesis genesis) {
+        int version = genesis.rulesVersion();
+        if (FourthRules.holdUnder(version)) return CutOver.NONE;
+        Committee committee = genesis.roster().committee();
+        for (Handover each : handovers) {
+            boolean isRenewal = each instanceof Handover.Certified
+                    && Set.copyOf(committee.members())
+                            .equals(Set.copyOf(each.next().members()));
+            if (isRenewal) version++;
+            if (FourthRules.holdUnder(version))
+                return new CutOver(each.last().height(), each.last().timeMillis());
+            committee = each.next();
+        }
+        return null;
+    }
+}

@@ -1,0 +1,139 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.scenario.Correspondents.offerOf;
+import static meridian.testkit.simulation.OfferTraffic.PAYEE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import meridian.gateway.exchange.Delivery;
+import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.act.Change;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Operations;
+import meridian.testkit.simulation.Consortium;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// What a ref binds, on a ledger that switches to version 4 of the rules.
+class RefsTest {
+    private final Correspondents banks = new Correspondents(3);
+    private final Consortium consortium = banks.consortium;
+
+    private void switchRules() {
+        var change = new Change.SwitchRules(4, consortium.height() + 10);
+        Plots.enact(
+                consortium,
+                consortium.node("core-1"),
+                change,
+                consortium.roster().banks());
+        consortium.await("the switch", () -> banks.payee.core().agents().fourth() != null);
+        consortium.runFor(ofSeconds(1));
+    }
+
+    /// It is stamped ahead, and so stays open for 66 s.
+    private String lastingOffer() {
+        long nowMs = consortium.chain().commitAt(consortium.height()).timeMillis();
+        return banks.systems
+                .pacs008(offerOf(5), PAYEE, 5)
+                .replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + Instant.ofEpochMilli(nowMs + 59_000));
+    }
+
+    private Ticket offer(String xml) {
+        var _ = banks.peek(banks.payee);
+        banks.systems.send(banks.payer, offerOf(5), xml, ofMillis(1), _ -> {});
+        while (true) {
+            consortium.runFor(ofMillis(50));
+            for (Delivery each : banks.peek(banks.payee).messages()) {
+                if (each instanceof Delivery.Offered shown) return shown.ticket();
+            }
+        }
+    }
+
+    private boolean hasLongSeal() {
+        return consortium.checker().banks().placementsOf(0, offerOf(5).id()).stream()
+                .allMatch(paid -> paid.operation() instanceof Operation.Transfer transfer
+                        && transfer.reference().isLongSeal());
+    }
+
+    /// A system's verdict need give nothing else, and a collision takes the square root of the refs that there are.
+    @Test
+    void theTextOfARefHas200Bits() {
+        switchRules();
+        var refs = new ArrayList<String>();
+        for (int amount = 1; amount <= 600; amount++)
+            refs.add(banks.offered(amount).ref().toString());
+        double bits = IntStream.range(0, 35)
+                .mapToLong(at ->
+                        refs.stream().map(ref -> ref.charAt(at)).distinct().count())
+                .mapToDouble(kinds -> Math.log((double) kinds) / Math.log(2))
+                .sum();
+        assertTrue(refs.stream().allMatch(ref -> ref.matches("[0-9A-Za-z]{35}")));
+        assertTrue(bits >= 200, bits + " bits");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ACSC", "15, ACSC", "55, ACSC", "60, RJCT"})
+    void anOfferFromBeforeTheSwitchEndsAlikeForBothBanksAndAnyGatewayTellsOfItsCredit(int seconds, String status) {
+        String xml = lastingOffer();
+        Ticket ticket = offer(xml);
+        switchRules();
+        consortium.runFor(ofSeconds(seconds));
+        banks.systems.judge(banks.payee, ticket, "");
+        consortium.runFor(ofSeconds(2));
+
+        assertEquals(List.of(status + " 5"), banks.take(banks.payee));
+        assertEquals(status, banks.send(banks.payer, offerOf(5), xml).status());
+        banks.payee.wipe();
+        banks.restart(banks.payee);
+        assertEquals(
+                status.equals("ACSC") ? List.of(ticket.ref()) : List.of(),
+                banks.peek(banks.payee).messages().stream()
+                        .map(each -> ((Delivery.Ended) each).fate().ref())
+                        .toList());
+    }
+
+    @Test
+    void aPayerThatWasPausedAcrossTheSwitchPaysWithALongSeal() {
+        var _ = banks.paid(1);
+        var _ = banks.take(banks.payee);
+        banks.payer.pause();
+        switchRules();
+        consortium.runFor(ofSeconds(68));
+        banks.payer.resume();
+        String xml = banks.systems.pacs009(offerOf(5), PAYEE, 5);
+
+        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(5), xml));
+        assertTrue(hasLongSeal());
+        assertEquals(List.of("ACSC 5", "pacs.009 5"), banks.take(banks.payee));
+    }
+
+    @Test
+    void aReturnThatWasSignedBeforeTheSwitchIsHandedOutHoweverLateItIsPaid() {
+        var original = banks.paid(5);
+        var _ = banks.take(banks.payer);
+        var late = consortium
+                .network()
+                .drop(sent -> sent.isFrom(banks.payee)
+                        && sent.message() instanceof ClientMessage.Submit(var batch)
+                        && Operations.unpack(PAYEE, batch.operations()).stream()
+                                .anyMatch(Operation.Transfer.class::isInstance));
+        assertNotEquals(Verdict.PAID, banks.giveBack(original, 2));
+        switchRules();
+        consortium.runFor(ofSeconds(68));
+        late.end();
+        consortium.runFor(ofSeconds(10));
+
+        assertEquals(Verdict.PAID, banks.giveBack(original, 2));
+        assertEquals(List.of("ACSC 2", "pacs.004 2"), banks.take(banks.payer));
+    }
+}
