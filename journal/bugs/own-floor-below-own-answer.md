@@ -12,8 +12,10 @@
 
 Storing a height ahead, as a lease, would spare most syncs. It was not chosen: after a crash in an outage no node could prove that height.
 
-**What cannot be cured.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. The same holds for a disk that is wiped or rolled back. Only stopping payments on a hung disk would remove that case, so the gate waits one second and then lets answers pass until the disk is back. That is a choice, so it is a known issue, and `norDoesOneWhoseDiskHung…` is expected to fail.
+**A disk that hangs.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. So one of three things must go: answers during a hang, reads after a crash in an outage, or a true floor. The second fix gave up the last, by letting answers pass after one second. The gate now gives up the first. A call ends at its own deadline, as `pending` or 503, health says `stalled` after 2 s, and the writer still serves its spare, which answers from its own disk.
 
-**Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page. A read at a new height, an answer from a COMMIT certificate and a spare's answer each wait for one sync, or two if one is under way. An early answer waits no longer.
+**What cannot be cured.** A gateway whose disk was wiped or rolled back starts on the same bytes as one that gave no later answers, and that one must serve.
+
+**Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page. A read at a new height, an answer from a COMMIT certificate and a spare's answer each wait for one sync, or two if one is under way. An early answer waits no longer. A bank with no spare gets no outcomes while its gateway's disk hangs, where 4.0.0 answered until its index was full.
 
 **Test.** `OwnFloorTest.noKindOfReadIsBelow…`, `…DoesNotGoBelowItsLastLifesAnswers`, `norDoesOneThatLostPower` and the three cases after it. The checker now holds each gateway to its own answers. Two cases had expected the balance from before an early answer. One now expects the later one, and the other reads at the spare, which gave no such answer.

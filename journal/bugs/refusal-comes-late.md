@@ -1,16 +1,13 @@
-# A gateway can refuse later than 2 s into an outage
+# A gateway refused later than 2 s into an outage
 
 **Found by** a model-run attempt to hold the fault run to the promised 2 s. It had allowed 5.
 
 **How it showed.** In two fault runs on a loaded machine, writes that were sent 2.15 and 2.18 s into the outage were still `pending`. In 40 simulated outages of four members, a writer said that it could pay for up to 2.4 s, and a spare for up to 3.6 s. Every answer was true.
 
-**Cause.** A gateway counts from when it checked its newest certificate, and not from when that was made. An idle one passes over most, and then fetches the last by a poll. A spare hears of it later still.
+**Cause.** A gateway counted from when it checked its newest certificate, and not from when that was made. An idle one passes over most, and then fetches the last by a poll. A spare hears of it later still.
 
-**Not fixed.** Neither option was built.
+**Fix.** `Pulse` dates each new certificate. One that members pushed is new. One that was fetched is dated by the ledger time that has passed since the one before, and the first of a life by the gateway's own clock. So a gateway that starts in an outage no longer takes writes for 2 s either.
 
-| Option | Against it |
-|---|---|
-| Date a certificate by the ledger's clock | A block is certified long after its time in an overload or a change of view. Gateways would then refuse while the ledger runs |
-| Date it by when a member first sent it | That word is unchecked, and it helps no spare that heard nothing |
+Ledger time alone had been rejected earlier, since a block is certified long after its time in an overload, and gateways would refuse while the ledger runs. So no certificate is dated before the last news. That also undoes a wrong clock at the second certificate.
 
-**Test.** `PromptRefusalTest` is expected to fail at 2.1 s, and holds a writer to 3 s.
+**Test.** `PromptRefusalTest`, for a writer, a spare and a gateway that starts in the outage: 24 of its 36 cases failed before.

@@ -34,6 +34,7 @@ export const UNSERVED = new Set([
   "no_quorum",
   "not_the_writer",
   "stopped",
+  "stalled",
   "key_not_in_force",
   "key_unavailable",
   "chain_stuck",

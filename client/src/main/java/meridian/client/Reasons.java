@@ -47,7 +47,7 @@ public final class Reasons {
     /// Invalid: a linked group has one new id twice.
     public static final String LINKED_INVALID = "linked_invalid";
 
-    /// Only a problem of a gateway's status: its loop has not run for seconds.
+    /// The gateway's disk has not synced in time, or its loop has not run for seconds.
     public static final String STALLED = "stalled";
 
     private Reasons() {}

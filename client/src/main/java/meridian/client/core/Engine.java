@@ -481,6 +481,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private String problem() {
         String problem = fitness.problem(tenure.state(), tenure.paymentKey());
         if (!problem.isEmpty()) return problem;
+        if (gate.hangs()) return Reasons.STALLED;
         if (tenure.seeksWriter()) return spare.problem();
         if (tenure.isOpening() && status.problem().equals(fitness.whyStuck())) return status.problem();
         // A standby alone can show it certificates.

@@ -23,7 +23,6 @@ import meridian.client.GatewayStatus;
 import meridian.client.LedgerFacts;
 import meridian.client.Lineage;
 import meridian.client.Lookup;
-import meridian.client.Reasons;
 import meridian.client.ReceiptLookup;
 import meridian.client.Rival;
 import meridian.client.Turn;
@@ -301,8 +300,8 @@ public final class Gateway implements Receiver {
 
     private CompletableFuture<Answers> tell(Submission submission) {
         return engine.gate
-                .pass(submission.highestHeight())
-                .handle((_, failure) -> failure == null ? submission : submission.allPending(Reasons.STOPPED));
+                .pass(submission.highestHeight(), submission.deadlineNanos())
+                .handle((_, failure) -> failure == null ? submission : submission.allPending(engine.gate.reason()));
     }
 
     /// Uses up an id: the answer is its earlier outcome, or a certified `cancelled`.
@@ -496,8 +495,8 @@ public final class Gateway implements Receiver {
                 .thenRun(() -> loop.post(() -> {
                     var _ = engine.departure
                             .begin(deadline)
-                            .thenCompose(_ -> engine.gate.pass(engine.floor.highestGiven()))
-                            .thenRun(() -> over.complete(status()));
+                            .thenCompose(_ -> engine.gate.pass(engine.floor.highestGiven(), deadline))
+                            .whenComplete((_, _) -> over.complete(status()));
                 }));
         return over;
     }
@@ -577,13 +576,14 @@ public final class Gateway implements Receiver {
                 isQuery,
                 isPatient,
                 deadlineNanos(timeout),
-                hasCaller ? deadline -> body.apply(deadline).thenCompose(this::onceSynced) : body,
+                hasCaller ? deadline -> onceSynced(body.apply(deadline), deadline) : body,
                 new CompletableFuture<>());
         inbox.offer(read);
         return read.future();
     }
 
-    private <T> CompletableFuture<T> onceSynced(T result) {
-        return engine.gate.pass(engine.floor.highestGiven()).thenApply(_ -> result);
+    private <T> CompletableFuture<T> onceSynced(CompletableFuture<T> read, long deadlineNanos) {
+        return read.thenCompose(result ->
+                engine.gate.pass(engine.floor.highestGiven(), deadlineNanos).thenApply(_ -> result));
     }
 }

@@ -16,6 +16,7 @@ import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
+import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.protocol.message.ClientMessage;
@@ -108,13 +109,13 @@ class OwnFloorTest {
     }
 
     @Test
-    @KnownBug("the read went back")
     void norDoesOneWhoseDiskHungUntilItLostPower() {
         var given = new AtomicLong();
         leaveTheStandbyBehind(() -> {
             writer.holdHeightsUntil(new CompletableFuture<>());
-            await(writer.balance(alice.id(), 0));
-            given.set(await(writer.balance(alice.id(), 0)).height());
+            for (int read = 0; read < 2; read++)
+                given.set(
+                        await(writer.balance(alice.id(), 0).handle((proof, _) -> proof == null ? 0 : proof.height())));
             writer.cutPower();
         });
         writer.start();
@@ -123,8 +124,7 @@ class OwnFloorTest {
         var next = writer.balance(alice.id(), 1, true);
         consortium.await("the read to end", next::isDone);
 
-        ExpectedFailure.promise(() -> assertTrue(
-                next.isCompletedExceptionally() || next.join().height() >= given.get(), "the read went back"));
+        assertTrue(next.isCompletedExceptionally() || next.join().height() >= given.get(), "the read went back");
     }
 
     @Test
@@ -143,14 +143,23 @@ class OwnFloorTest {
     }
 
     @Test
-    void aDiskThatHangsDelaysOnlyTheFirstAnswer() {
+    void aGatewayWhoseDiskHangsEndsEveryCallAndLeavesTheAnswersToItsSpare() {
         consortium.runFor(ofSeconds(2));
-        writer.holdHeightsUntil(new CompletableFuture<>());
-        assertTrue(send(writer, transfer()).isApplied());
+        var disk = new CompletableFuture<Void>();
+        writer.holdHeightsUntil(disk);
+        Operation paid = transfer();
+        var write = writer.submit(paid, null, Await.COMMIT, ofSeconds(2));
+        var read = writer.core().facts(0, ofSeconds(2));
+        consortium.runFor(ofMillis(2500));
+        assertTrue(write.isDone() && write.join().status() == Status.PENDING && read.isCompletedExceptionally());
+        assertEquals(Reasons.STALLED, writer.core().status().problem());
+        assertTrue(send(spare, paid).isApplied() && send(spare, transfer()).isApplied());
 
-        var next = writer.submit(transfer(), null, ofSeconds(5));
-        consortium.runFor(ofMillis(800));
-        assertTrue(next.isDone() && next.join().isApplied());
+        var waiting = writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5));
+        consortium.runFor(ofSeconds(1));
+        disk.complete(null);
+        assertTrue(await(waiting).isApplied());
+        consortium.await("health", () -> writer.core().status().canPay());
     }
 
     @Test

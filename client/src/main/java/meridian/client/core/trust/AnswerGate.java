@@ -2,12 +2,13 @@ package meridian.client.core.trust;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.port.Answered;
@@ -16,59 +17,58 @@ import meridian.client.core.port.Environment;
 import meridian.protocol.port.Loop;
 
 /// Holds an answer back until the disk has its height, so that a later life reads at no lower one even if it hears no
-/// quorum. A disk that hangs is waited for only briefly, since it must not stop payments.
+/// quorum. While the disk hangs the gateway gives no new height, and the bank's spare answers in its place.
 public final class AnswerGate {
-    private static final System.Logger LOG = System.getLogger(AnswerGate.class.getName());
-    private static final long PATIENCE_NANOS = 1_000_000_000;
+    /// An answer that was ready only just in time still gets so long for its sync.
+    private static final long LEAST_WAIT_NANOS = 250_000_000;
 
-    private record Waiting(long sinceNanos, CompletableFuture<Void> synced, List<CompletableFuture<Void>> answers) {
-        CompletableFuture<Void> join() {
-            answers.add(new CompletableFuture<>());
-            return answers.getLast();
-        }
-    }
+    private static final long HUNG_NANOS = 2_000_000_000L;
 
-    private final Environment environment;
+    private record Waiter(long height, long deadlineNanos, CompletableFuture<Void> passed) {}
+
+    private record Sync(long height, long sinceNanos, CompletableFuture<Void> done) {}
+
     private final Loop loop;
     private final EarlyStore store;
     private final Consumer<Throwable> onFailure;
-    private final TreeMap<Long, Waiting> byHeight = new TreeMap<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    /// Those under way, lowest first.
+    private final ArrayDeque<Sync> syncs = new ArrayDeque<>();
+
     private int restarts;
     private long syncedHeight;
-    /// The sync that it has given up on. Nobody waits until that has ended.
-    private CompletableFuture<Void> hanging = completedFuture(null);
-
     private boolean isStopped;
 
     public AnswerGate(Environment environment, int restarts, Consumer<Throwable> onFailure) {
-        this.environment = environment;
         this.loop = environment.loop();
         this.store = environment.store().early();
         this.restarts = restarts;
         this.onFailure = onFailure;
     }
 
-    /// Completes once a caller may be given this height, and fails if the gateway stops first. For the height 0 it may
-    /// be called on any thread.
-    public CompletableFuture<Void> pass(long height) {
+    /// Completes once a caller may be given this height. It fails if the deadline passes or the gateway stops first.
+    /// For the height 0 it may be called on any thread.
+    public CompletableFuture<Void> pass(long height, long deadlineNanos) {
         if (height == 0 || height <= syncedHeight) return completedFuture(null);
-        if (isStopped) return CompletableFuture.failedFuture(stopped());
-        Waiting same = byHeight.get(height);
-        if (same != null) return same.join();
-        var answered = new Answered(restarts, height);
-        CompletableFuture<Void> synced = store.sync(answered);
-        if (synced.isDone() && !synced.isCompletedExceptionally()) {
-            synced(answered);
-            return completedFuture(null);
-        }
-        if (!hanging.isDone()) return completedFuture(null);
-        var waiting = new Waiting(loop.nanoTime(), synced, new ArrayList<>());
-        byHeight.put(height, waiting);
-        var _ = synced.whenComplete((_, failure) -> loop.post(() -> {
-            if (failure == null) synced(answered);
-            else if (!isStopped) onFailure.accept(failure);
-        }));
-        return waiting.join();
+        if (isStopped) return CompletableFuture.failedFuture(failure());
+        var waiter = new Waiter(
+                height,
+                loop.nanoTime() + Math.max(deadlineNanos - loop.nanoTime(), LEAST_WAIT_NANOS),
+                new CompletableFuture<>());
+        waiters.add(waiter);
+        sync(height);
+        return waiter.passed;
+    }
+
+    /// Why a height did not pass.
+    public String reason() {
+        return isStopped ? Reasons.STOPPED : Reasons.STALLED;
+    }
+
+    public boolean hangs() {
+        Sync oldest = syncs.peekFirst();
+        return oldest != null && !oldest.done.isDone() && loop.nanoTime() - oldest.sinceNanos >= HUNG_NANOS;
     }
 
     /// Lets the next sync cover this height too.
@@ -80,40 +80,57 @@ public final class AnswerGate {
     public void restarted(int count) {
         restarts = count;
         syncedHeight = 0;
-        releaseThrough(Long.MAX_VALUE);
+        syncs.clear();
+        take(_ -> true).forEach(waiter -> waiter.passed.complete(null));
     }
 
     public void tick() {
         long now = loop.nanoTime();
-        for (Waiting waiting : byHeight.values()) {
-            if (now - waiting.sinceNanos < PATIENCE_NANOS || waiting.synced.isDone()) continue;
-            LOG.log(
-                    Level.WARNING,
-                    "the gateway of " + environment.bankName() + " answers without its disk, which hangs");
-            hanging = waiting.synced;
-            releaseThrough(Long.MAX_VALUE);
-            return;
-        }
+        fail(waiter -> waiter.deadlineNanos - now <= 0);
     }
 
     public void stop() {
         isStopped = true;
-        while (!byHeight.isEmpty())
-            byHeight.pollFirstEntry().getValue().answers.forEach(each -> each.completeExceptionally(stopped()));
+        fail(_ -> true);
+    }
+
+    /// None pile up behind one that hangs.
+    private void sync(long height) {
+        if (hangs() || (!syncs.isEmpty() && syncs.getLast().height >= height)) return;
+        var answered = new Answered(restarts, height);
+        CompletableFuture<Void> done = store.sync(answered);
+        if (done.isDone() && !done.isCompletedExceptionally()) {
+            synced(answered);
+            return;
+        }
+        syncs.add(new Sync(height, loop.nanoTime(), done));
+        var _ = done.whenComplete((_, failure) -> loop.post(() -> {
+            if (failure == null) synced(answered);
+            else if (!isStopped) onFailure.accept(failure);
+        }));
     }
 
     private void synced(Answered answered) {
         if (answered.restarts() != restarts) return;
         syncedHeight = Math.max(syncedHeight, answered.height());
-        releaseThrough(syncedHeight);
+        syncs.removeIf(sync -> sync.height <= syncedHeight);
+        take(waiter -> waiter.height <= syncedHeight).forEach(waiter -> waiter.passed.complete(null));
+        waiters.stream().mapToLong(Waiter::height).max().ifPresent(this::sync);
     }
 
-    private void releaseThrough(long height) {
-        while (!byHeight.isEmpty() && byHeight.firstKey() <= height)
-            byHeight.pollFirstEntry().getValue().answers.forEach(each -> each.complete(null));
+    private void fail(Predicate<Waiter> which) {
+        take(which).forEach(waiter -> waiter.passed.completeExceptionally(failure()));
     }
 
-    private static UnavailableException stopped() {
-        return new UnavailableException("the gateway is " + Reasons.STOPPED);
+    /// Lowest first, and else in the order in which they came.
+    private List<Waiter> take(Predicate<Waiter> which) {
+        var taken = new ArrayList<Waiter>();
+        waiters.removeIf(waiter -> which.test(waiter) && taken.add(waiter));
+        taken.sort(Comparator.comparingLong(Waiter::height));
+        return taken;
+    }
+
+    private UnavailableException failure() {
+        return new UnavailableException(isStopped ? "the gateway is " + reason() : "the gateway's disk is too slow");
     }
 }

@@ -140,7 +140,7 @@ public final class Assembler {
         round.held.add(new Held(sender, push, bytes));
         if (push.signed().statement() instanceof Commit) {
             var certificate = round.commits.add(push.signed().as(Commit.class));
-            if (certificate != null) certificates.add(certificate);
+            if (certificate != null) certificates.add(certificate, false);
         } else if (position.height > certificates.height() && listener.wantsEarly()) {
             countEarly(round, push);
         }

@@ -5,7 +5,6 @@ import java.util.TreeMap;
 import meridian.client.core.port.Environment;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.SignatureScheme;
-import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
@@ -40,19 +39,18 @@ public final class Certificates {
         void forked(Certificate<Commit> one, Certificate<Commit> other);
     }
 
-    private final Loop loop;
+    private final Pulse pulse;
     private final Listener listener;
     private final TreeMap<Long, Certificate<Commit>> recent = new TreeMap<>();
     private EpochChain epochs;
     private long height;
     private long timeMillis;
-    private long heightSeenNanos;
     private long restartHeight;
     private @Nullable Roster trusted;
     private long trustedHeight;
 
     public Certificates(Environment environment, SignatureScheme scheme, Listener listener) {
-        this.loop = environment.loop();
+        this.pulse = new Pulse(environment.loop());
         this.listener = listener;
         this.epochs = EpochChain.of(environment.genesis(), scheme).extend(environment.handovers());
         for (Handover handover : environment.handovers()) {
@@ -80,9 +78,9 @@ public final class Certificates {
         return timeMillis;
     }
 
-    /// How long ago [#height] last grew.
+    /// How long ago the highest certificate was made, as far as can be told.
     public long ageNanos() {
-        return height == 0 ? Long.MAX_VALUE : loop.nanoTime() - heightSeenNanos;
+        return pulse.ageNanos();
     }
 
     public @Nullable Certificate<Commit> at(long certifiedHeight) {
@@ -97,7 +95,7 @@ public final class Certificates {
     /// The same anchor with a certificate that is known to be valid, or null if it proves nothing.
     @Nullable
     Anchor verify(Anchor anchor) {
-        var certificate = anchor.isLinked() ? verify(anchor.certificate()) : null;
+        var certificate = anchor.isLinked() ? verify(anchor.certificate(), true) : null;
         return certificate == null ? null : new Anchor(certificate, anchor.earlier());
     }
 
@@ -119,16 +117,20 @@ public final class Certificates {
     /// A valid certificate of the same statement, or null. It need not be the one offered, whose signatures go
     /// unchecked if the statement is known. Below a restart none counts, since it may be of an abandoned branch.
     public @Nullable Certificate<Commit> verify(Certificate<Commit> offered) {
+        return verify(offered, false);
+    }
+
+    private @Nullable Certificate<Commit> verify(Certificate<Commit> offered, boolean wasFetched) {
         if (!epochs.isTrusted(Anchor.of(offered))) return null;
         var known = at(offered.statement().height());
         if (known != null && known.statement().equals(offered.statement())) return known;
         var verdict = epochs.check(offered);
         if (verdict == EpochChain.Verdict.OUTSIDE_EPOCH) checkPastTheEnd(offered);
-        return verdict == EpochChain.Verdict.VALID && add(offered) ? offered : null;
+        return verdict == EpochChain.Verdict.VALID && add(offered, wasFetched) ? offered : null;
     }
 
     /// Takes a certificate whose signatures have been checked, and says whether it fits all the others.
-    boolean add(Certificate<Commit> certificate) {
+    boolean add(Certificate<Commit> certificate, boolean wasFetched) {
         Commit commit = certificate.statement();
         var rival = rivalOf(commit);
         if (rival != null) {
@@ -140,7 +142,7 @@ public final class Certificates {
         if (commit.height() > height) {
             height = commit.height();
             timeMillis = commit.timeMillis();
-            heightSeenNanos = loop.nanoTime();
+            pulse.beat(timeMillis, wasFetched);
         }
         if (commit.endsEpoch() && commit.epoch() == epochs.epoch()) extend(Handover.of(certificate));
         listener.certified(certificate);
@@ -166,7 +168,7 @@ public final class Certificates {
                 return;
             }
             boolean known = handover.equals(epochs.endOf(handover.last().epoch()));
-            if (!known && verify(certificate) == null) return;
+            if (!known && verify(certificate, true) == null) return;
             if (handover.last().epoch() == epochs.epoch() && !extend(handover)) return;
         }
     }
@@ -191,7 +193,6 @@ public final class Certificates {
         recent.clear();
         trusted = null;
         restartHeight = last.height();
-        if (height == 0) heightSeenNanos = loop.nanoTime();
         height = restartHeight;
         long shared = after.lastSharedEpoch(before);
         if (shared < before.epoch()) listener.overruled(shared);
