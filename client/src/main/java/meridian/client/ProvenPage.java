@@ -10,6 +10,11 @@ import meridian.protocol.proof.PackedEntries;
 public record ProvenPage(long fromHeight, FeedPage page, Anchor anchor) {
     /// Those from this index of its first height on.
     public List<FeedEntry> entries(int fromIndex) {
+        return entriesOf(page, fromHeight, fromIndex);
+    }
+
+    /// The same of a page that is proven by other means.
+    public static List<FeedEntry> entriesOf(FeedPage page, long fromHeight, int fromIndex) {
         return new PackedEntries(page.sections(), fromHeight, fromIndex);
     }
 

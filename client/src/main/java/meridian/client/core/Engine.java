@@ -19,6 +19,8 @@ import meridian.client.core.port.Environment;
 import meridian.client.core.read.Agents;
 import meridian.client.core.read.Balances;
 import meridian.client.core.read.FeedPace;
+import meridian.client.core.read.Feeds;
+import meridian.client.core.read.LateReads;
 import meridian.client.core.read.Reads;
 import meridian.client.core.read.Receipts;
 import meridian.client.core.read.Rosters;
@@ -78,6 +80,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     final Reads reads;
     final FeedPace feedPace;
     final Balances balances;
+    final Feeds feeds;
     final Receipts receipts;
     final Survey survey;
     final Forks forks;
@@ -96,6 +99,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private final Nodes nodes;
     private final Queries queries;
     private final EarlyCertificates early;
+    private final LateReads late;
     private final Results results;
     private final Assembler assembler;
     private final RestartWatch restartWatch;
@@ -134,11 +138,13 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         feedPace = new FeedPace(loop);
         guests = new Guests(environment, tenure, fitness, reads);
         departure = new Departure(loop, tenure, fitness, spare, guests);
-        balances = new Balances(loop, certificates, early, floor, queries);
+        late = new LateReads(loop, certificates, early);
+        balances = new Balances(loop, certificates, late, floor, queries);
         receipts = new Receipts(loop, certificates, queries, proven, early, tenure);
         agents = new Agents(environment, queries, this::agentsChanged);
         rosters = new Rosters(
                 environment, certificates, floor, fitness, queries, reads, tenure, agents, this::rosterChanged);
+        feeds = new Feeds(environment.bank(), floor, queries, reads, rosters, agents, late);
         acts = new OwnActs(environment, certificates);
         switchover = new Switchover(certificates, tenure, rosters, agents);
         status = measure();
@@ -445,6 +451,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         reviewWishes();
         early.tick();
         receipts.review();
+        late.tick();
         balances.tick();
         floor.tick();
         gate.tick();

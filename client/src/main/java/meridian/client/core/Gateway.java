@@ -418,11 +418,7 @@ public final class Gateway implements Receiver {
         var reading = aboveFloor(
                 minHeight,
                 roster().banks().size() > Roster.FEW_BANKS,
-                (floor, deadline) -> engine.reads
-                        // A page that ended below its position would send the reader back to index 0.
-                        .provenPage(fromHeight, fromIndex > 0 ? Math.max(floor, fromHeight) : floor, deadline)
-                        .thenCompose(page -> engine.rosters.named(page, deadline))
-                        .thenCompose(page -> engine.reads.feed(page, fromIndex, floor, hasCaller, deadline)));
+                (floor, deadline) -> engine.feeds.page(position, floor, hasCaller, deadline));
         boolean polls = !hasOwnFloor || minHeight == 0;
         return call(
                 timeout,

@@ -40,6 +40,7 @@ public sealed interface Finding extends Writable {
             .with(6, Members.class, Members::read)
             .with(20, RosterChanges.class, RosterChanges::read)
             .with(30, OpenHold.class, in -> new OpenHold(HoldProof.read(in)))
+            .with(31, EarlyFeed.class, in -> new EarlyFeed(FeedPage.read(in)))
             .with(7, ResultAt.class, _ -> new ResultAt())
             .with(8, HeaderAt.class, in -> new HeaderAt(BlockHeader.read(in)))
             .with(
@@ -75,6 +76,15 @@ public sealed interface Finding extends Writable {
         @Override
         public void write(Writer out) {
             out.list(proofs);
+        }
+    }
+
+    /// The sections of the blocks that have no COMMIT certificate. The reply's anchor is at or above the page's start,
+    /// and proves nothing of it.
+    record EarlyFeed(FeedPage page) implements Finding {
+        @Override
+        public void write(Writer out) {
+            out.put(page);
         }
     }
 

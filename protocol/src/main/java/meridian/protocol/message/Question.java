@@ -24,6 +24,7 @@ public sealed interface Question extends Writable {
             .with(6, Members.class, in -> new Members(in.u64()))
             .with(20, RosterChanges.class, in -> new RosterChanges(in.u64(), RosterPages.Digest.read(in)))
             .with(30, OpenHold.class, in -> new OpenHold(in.u16(), new UUID(in.i64(), in.i64()), in.u64()))
+            .with(31, EarlyFeed.class, in -> new EarlyFeed(in.u64()))
             .with(7, ResultAt.class, in -> new ResultAt(in.u64()))
             .with(8, HeaderAt.class, in -> new HeaderAt(in.u64()))
             .with(9, EarlyBalance.class, in -> new EarlyBalance(Balance.read(in)))
@@ -63,6 +64,14 @@ public sealed interface Question extends Writable {
         @Override
         public void write(Writer out) {
             balance.write(out);
+        }
+    }
+
+    /// The end of the bank's feed at exactly this height, of which the asker holds an early certificate.
+    record EarlyFeed(long height) implements Question {
+        @Override
+        public void write(Writer out) {
+            out.u64(height);
         }
     }
 

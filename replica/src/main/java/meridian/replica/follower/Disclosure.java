@@ -39,6 +39,7 @@ final class Disclosure {
             case Question.HeaderAt _ -> finding instanceof Finding.HeaderAt;
             case Question.Head _ -> finding instanceof Finding.Head(var proof) && proof.bank() == bank;
             case Question.Feed _ -> finding instanceof Finding.Feed(var page) && page.bank() == bank;
+            case Question.EarlyFeed _ -> finding instanceof Finding.EarlyFeed(var page) && page.bank() == bank;
             case Question.Balance balance -> finding instanceof Finding.Balance && isOwn(bank, balance);
             case Question.EarlyBalance(var balance) -> finding instanceof Finding.EarlyBalance && isOwn(bank, balance);
             case Question.OpenHold _ ->

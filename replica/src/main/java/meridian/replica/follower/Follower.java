@@ -29,6 +29,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.replica.archive.Archive;
+import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.Manifest;
 import meridian.replica.ledger.OpeningBalances;
@@ -392,6 +393,10 @@ public final class Follower implements Part {
 
     Departure departure() {
         return departure;
+    }
+
+    List<ExecutedBlock> uncertified() {
+        return pipeline.uncertified();
     }
 
     StateReads reads() {

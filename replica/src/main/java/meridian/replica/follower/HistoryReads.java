@@ -158,6 +158,19 @@ final class HistoryReads {
                         () -> searchFeed(asker, fromHeight, state, anchor)));
     }
 
+    /// Runs work that costs about as much as a search, in the bank's turn and off the execution loop.
+    void inTurn(Asker asker, Runnable work) {
+        store.loop()
+                .post(() -> recent.add(
+                        asker,
+                        idOf(asker),
+                        SEARCH_BYTES,
+                        done -> decoding.post(() -> {
+                            work.run();
+                            store.loop().post(done);
+                        })));
+    }
+
     private void searchFeed(Asker asker, long fromHeight, BankProof state, Anchor anchor) {
         var end = state.state().feed();
         int topic = Topics.feedOf(asker.bank());

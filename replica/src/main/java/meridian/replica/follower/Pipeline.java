@@ -76,6 +76,10 @@ final class Pipeline {
     }
 
     /// Any thread.
+    List<ExecutedBlock> uncertified() {
+        return List.copyOf(uncertified);
+    }
+
     Speculation speculation() {
         return speculation;
     }

@@ -156,7 +156,7 @@ public final class Reads implements Part {
         long least = switch (question) {
             case Question.Head head -> head.wantsNews() ? 0 : head.minHeight();
             case Question.Balance balance -> balance.minHeight();
-            case Question.EarlyBalance _ -> 1;
+            case Question.EarlyBalance _, Question.EarlyFeed _ -> 1;
             case Question.OpenHold hold -> hold.minHeight();
             case Question.Feed feed -> feed.minHeight();
             case Question.BatchAt at -> at.height();
@@ -201,6 +201,7 @@ public final class Reads implements Part {
             case Question.Agents agents ->
                 read(asker, agents.minHeight(), agentsBeyond(agents.knownEntries()), at -> agentsFor(agents, at));
             case Question.Feed feed -> read(asker, 1, new FeedRead(asker, feed));
+            case Question.EarlyFeed(long height) -> read(asker, 1, new EarlyFeedRead(asker, height, follower, history));
             case Question.OpenHold hold ->
                 read(
                         asker,

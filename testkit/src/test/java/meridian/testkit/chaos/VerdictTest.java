@@ -437,10 +437,10 @@ class VerdictTest {
     }
 
     @Test
-    void aWriteThatIsTakenOverThreeSecondsIntoAnOutageIsFound() throws IOException {
-        run.write(6, Call.SEND, Span.open(6, 1, Status.PENDING));
+    void aWriteThatIsTakenOverTwoSecondsIntoAnOutageIsFound() throws IOException {
+        run.write(5, Call.SEND, Span.open(6, 1, Status.PENDING));
         assertBreaks();
-        run.write(7, Call.SEND, Span.open(7, 1, Status.PENDING));
+        run.write(6, Call.SEND, Span.open(7, 1, Status.PENDING));
         assertBreaks(Promise.REFUSES_WITHOUT_QUORUM);
     }
 

@@ -89,6 +89,7 @@ class DisclosureTest {
         List<Question> refused = List.of(
                 foreign,
                 new Question.EarlyBalance(foreign),
+                new Question.EarlyFeed(1),
                 new Question.OpenHold(0, new UUID(0, 0), height),
                 scene.place(0),
                 new Question.OperationAt(scene.place(0), OperationProof.NO_PASS),

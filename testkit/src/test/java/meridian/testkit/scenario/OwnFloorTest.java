@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,6 +23,7 @@ import meridian.client.core.Gateway;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.BalanceProof;
+import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.vote.Commit;
 import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
@@ -34,6 +36,7 @@ import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A read is confirmed by a quorum unless its caller says by name that it has seen nothing higher.
 class OwnFloorTest {
@@ -43,6 +46,7 @@ class OwnFloorTest {
     private final SimBank bank = alice.bank();
     private final SimGateway writer = bank.gateway();
     private final SimGateway spare = bank.addSpare();
+    private Runnable endTheLoss = () -> {};
 
     @Test
     void anOlderLeastHeightDoesNotTakeAReadBelowWhatTheOtherGatewayReturned() {
@@ -335,10 +339,44 @@ class OwnFloorTest {
     }
 
     @Test
-    @KnownBug("nothing was proven")
     void theCallerOfAnEarlyAnswerCanReadTheFeedAtItsHeightWithoutAQuorum() {
-        ExpectedFailure.promise(() ->
-                requireProven(writer.core().withOwnFloor().feed(1, 0, answerEarlyAndLoseTheCommits(), ofSeconds(5))));
+        requireProven(writer.core().withOwnFloor().feed(1, 0, answerEarlyAndLoseTheCommits(), ofSeconds(5)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andItsPagesAreThoseThatTheQuorumLaterCertifies(boolean isSpare) {
+        send(writer, transfer());
+        consortium.runFor(ofSeconds(1));
+        long height = answerEarlyAndLoseTheCommits();
+        List<FeedEntry> inTheOutage = feedThrough(height, isSpare ? spare : writer);
+        assertEquals(height, inTheOutage.getLast().height());
+
+        endTheLoss.run();
+        consortium.voters().subList(0, 2).forEach(Host::start);
+        consortium.runFor(ofSeconds(15));
+        assertTrue(writer.core().status().height() > height);
+        assertEquals(feedThrough(height, writer), inTheOutage);
+    }
+
+    private List<FeedEntry> feedThrough(long height, SimGateway gateway) {
+        var entries = new ArrayList<FeedEntry>();
+        for (long next = 1; next <= height; ) {
+            Feed page = await(gateway.core().withOwnFloor().feed(next, 0, height, ofSeconds(5)));
+            assertTrue(page.asOf() >= height && page.throughHeight() >= next);
+            entries.addAll(page.entries());
+            next = page.throughHeight() + 1;
+        }
+        return entries;
+    }
+
+    @Test
+    @KnownBug("nothing was proven")
+    void norDoesItsReceiptNeedAQuorum() {
+        Operation paid = transfer();
+        long height = answerEarlyAndLoseTheCommits(writer, paid);
+        var receipt = writer.core().withOwnFloor().receipt(paid.id(), height, ofSeconds(5));
+        ExpectedFailure.promise(() -> requireProven(receipt));
     }
 
     @Test
@@ -476,11 +514,11 @@ class OwnFloorTest {
 
     private void loseTheCommits() {
         consortium.runFor(ofSeconds(1));
-        consortium
+        endTheLoss = consortium
                 .network()
                 .drop(sent -> !sent.carries(ClientMessage.Reply.class)
                         && sent.message().statements().stream()
-                                .anyMatch(signed -> signed.statement() instanceof Commit));
+                                .anyMatch(signed -> signed.statement() instanceof Commit))::end;
     }
 
     private void loseTheQuorum() {

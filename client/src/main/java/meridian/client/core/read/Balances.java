@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import meridian.client.UnavailableException;
 import meridian.client.core.trust.Certificates;
-import meridian.client.core.trust.EarlyCertificates;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.Queries;
@@ -25,35 +24,26 @@ import org.jspecify.annotations.Nullable;
 
 /// Proven balances. Those that are wanted in one turn of the loop share a question, and their paths are checked on
 /// the thread that received them, so a bank's payments hardly notice its reads. One at a height whose COMMIT
-/// certificate
-/// is late is also asked of the members, to be proved against the early certificate.
+/// certificate is late is also asked of the members, to be proved against the early certificate.
 public final class Balances {
     private static final int MAX_OPEN = 65_536;
 
     /// The most accounts that are being asked for at once. The rest wait here, where that costs the nodes nothing.
     private static final int WINDOW = 3072;
 
-    /// A large block may have no root of the accounts, and then one near it serves.
-    private static final int EARLY_HEIGHTS_TRIED = 8;
-
-    private record Asked(List<Want> wants, Question.Balance question, long deadlineNanos) {}
-
     private record Want(
             AccountId account, long minHeight, long deadlineNanos, CompletableFuture<BalanceProof> future) {}
 
     private final Loop loop;
     private final Certificates certificates;
-    private final EarlyCertificates early;
+    private final LateReads late;
     private final Floor floor;
     private final Queries queries;
     private final ArrayDeque<Want> gathered = new ArrayDeque<>();
-    /// The questions about heights that had no COMMIT certificate.
-    private final List<Asked> ahead = new ArrayList<>();
-
     private int asked;
 
-    public Balances(Loop loop, Certificates certificates, EarlyCertificates early, Floor floor, Queries queries) {
-        this.early = early;
+    public Balances(Loop loop, Certificates certificates, LateReads late, Floor floor, Queries queries) {
+        this.late = late;
         this.floor = floor;
         this.loop = loop;
         this.certificates = certificates;
@@ -77,7 +67,6 @@ public final class Balances {
     }
 
     public void tick() {
-        ahead.removeIf(this::isDoneOrAskedEarly);
         long now = loop.nanoTime();
         if (!gathered.isEmpty()) drop(want -> want.deadlineNanos - now <= 0, "too many reads were ahead of it");
     }
@@ -111,7 +100,7 @@ public final class Balances {
             if (want.deadlineNanos - deadlineNanos < 0) deadlineNanos = want.deadlineNanos;
         }
         var question = new Question.Balance(wants.stream().map(Want::account).toList(), least);
-        if (least > certificates.height()) ahead.add(new Asked(wants, question, deadlineNanos));
+        askEarlyIfLate(wants, question, deadlineNanos);
         var _ = queries.ask(
                         question,
                         queries.routeFor(least, wants.size()),
@@ -125,29 +114,27 @@ public final class Balances {
                 });
     }
 
-    private boolean isDoneOrAskedEarly(Asked open) {
-        if (open.question.minHeight() <= certificates.height() || open.deadlineNanos - loop.nanoTime() <= 0)
-            return true;
-        List<Certificate<Outcome>> late = early.lateFrom(open.question.minHeight());
-        late.stream().limit(EARLY_HEIGHTS_TRIED).forEach(certificate -> askEarly(open, certificate));
-        return !late.isEmpty();
+    private void askEarlyIfLate(List<Want> wants, Question.Balance question, long deadlineNanos) {
+        late.ifLate(
+                question.minHeight(),
+                deadlineNanos,
+                early -> askEarly(wants, question.accounts(), early, deadlineNanos));
     }
 
-    private void askEarly(Asked open, Certificate<Outcome> certificate) {
+    private void askEarly(
+            List<Want> wants, List<AccountId> accounts, Certificate<Outcome> certificate, long deadlineNanos) {
         Commit commit = certificate.statement().commit();
-        var question = new Question.Balance(open.question.accounts(), commit.height());
-        var _ = queries.ask(
-                        new Question.EarlyBalance(question), Nodes.Route.MEMBERS, open.deadlineNanos, (finding, _) -> {
-                            if (!(finding instanceof Finding.EarlyBalance(var proofs)) || !areOf(question, proofs))
-                                return null;
-                            boolean stillHolds = early.lateFrom(commit.height()).contains(certificate);
-                            if (!stillHolds || !proofs.stream().allMatch(proof -> proof.isIn(commit))) return null;
-                            var handovers = certificates.epochs().handoversTo(commit.epoch());
-                            return proofs.stream()
-                                    .map(proof -> new BalanceProof(proof, null, certificate, handovers))
-                                    .toList();
-                        })
-                .thenAccept(proofs -> serve(open.wants, proofs));
+        var question = new Question.Balance(accounts, commit.height());
+        var _ = queries.ask(new Question.EarlyBalance(question), Nodes.Route.MEMBERS, deadlineNanos, (finding, _) -> {
+                    if (!(finding instanceof Finding.EarlyBalance(var proofs)) || !areOf(question, proofs)) return null;
+                    boolean stillHolds = late.stillHolds(certificate);
+                    if (!stillHolds || !proofs.stream().allMatch(proof -> proof.isIn(commit))) return null;
+                    var handovers = certificates.epochs().handoversTo(commit.epoch());
+                    return proofs.stream()
+                            .map(proof -> new BalanceProof(proof, null, certificate, handovers))
+                            .toList();
+                })
+                .thenAccept(proofs -> serve(wants, proofs));
     }
 
     private static boolean areOf(Question.Balance question, List<AccountProof> proofs) {

@@ -1,13 +1,13 @@
 package meridian.client.core.trust;
 
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.port.Loop;
+
 /// When a quorum last showed that it works, by this gateway's clock.
 ///
 /// Members push a certificate as they make it. One that was fetched may be seconds old, so it is dated by how much
 /// ledger time has passed since the one before. In an overload a block is certified long after its time, so the date is
 /// never before that of the last news.
-import meridian.protocol.port.Loop;
-
 final class Pulse {
     private final Loop loop;
     private boolean isKnown;

@@ -20,8 +20,8 @@ final class Service {
     private static final long RESUME_MICROS = 10_000_000;
     private static final long NOTICEABLE_MICROS = 1_000_000;
 
-    /// The promised 2 s, and 1 s for a gateway to hear of the last certificate: see journal/bugs/refusal-comes-late.md.
-    private static final long REFUSAL_MICROS = 3_000_000;
+    /// The promised 2 s, and a moment for certificates that were under way.
+    private static final long REFUSAL_MICROS = 2_100_000;
 
     /// A loaded gateway may still be handing out certificates this far into an outage. The time counts from its last.
     private static final long DRAIN_MICROS = 2_000_000;

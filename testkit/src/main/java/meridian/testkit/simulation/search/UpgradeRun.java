@@ -221,7 +221,9 @@ final class UpgradeRun {
         return switch (message) {
             case ConsensusMessage.Room _ -> true;
             case ClientMessage.Query query ->
-                query.question() instanceof Question.OperationAt || query.question() instanceof Question.OpenHold;
+                query.question() instanceof Question.OperationAt
+                        || query.question() instanceof Question.OpenHold
+                        || query.question() instanceof Question.EarlyFeed;
             case ClientMessage.Reply reply ->
                 reply.finding() instanceof Finding.OperationAt
                         || reply.finding() instanceof Finding.OpenHold
