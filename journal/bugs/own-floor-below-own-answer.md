@@ -12,6 +12,8 @@
 
 Storing a height ahead, as a lease, would spare most syncs. It was not chosen: after a crash in an outage no node could prove that height.
 
+**The inbox.** A model-run record of clients' calls then found a balance below a credit that the same gateway's inbox had told. Messages read the feed in the background, which raised no floor. Now each entry that they read does, and passes the gate first (`norBelowAnEntryOfWhichTheInboxMayHaveTold`).
+
 **A disk that hangs.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. So one of three things must go: answers during a hang, reads after a crash in an outage, or a true floor. The second fix gave up the last, by letting answers pass after one second. The gate now gives up the first. A call ends at its own deadline, as `pending` or 503, health says `stalled` after 2 s, and the writer still serves its spare, which answers from its own disk.
 
 **What cannot be cured.** A gateway whose disk was wiped or rolled back starts on the same bytes as one that gave no later answers, and that one must serve.

@@ -14,6 +14,7 @@ import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.port.Receiver;
+import meridian.protocol.proof.FeedSection;
 
 /// What messages between banks need of a [Gateway], beyond what any caller may ask. They run on a loop of their own, so
 /// no transfer waits for them. Every method may be called from any thread.
@@ -56,7 +57,7 @@ public final class PostAccess {
         return engine.lineage.restarts();
     }
 
-    /// Like [Gateway#feed], but it needs no quorum and raises no floor.
+    /// Like [Gateway#feed], but it needs no quorum. Callers may be told of its entries, so those raise their floor.
     public CompletableFuture<Page> feed(long fromHeight, int restarts, Duration timeout) {
         var position = new FeedPosition(fromHeight, 0, restarts);
         return call(
@@ -65,7 +66,8 @@ public final class PostAccess {
                         engine.certificates,
                         () -> engine.reads
                                 .provenPage(fromHeight, 0, deadline)
-                                .thenCompose(page -> engine.rosters.named(page, deadline)),
+                                .thenCompose(page -> engine.rosters.named(page, deadline))
+                                .thenCompose(page -> onceGiven(page, deadline)),
                         Page::new));
     }
 
@@ -74,6 +76,13 @@ public final class PostAccess {
     /// @param readMs the caller has found none of them credited in any block from before this time
     public CompletableFuture<List<Long>> reserve(List<Reservation> wanted, long readMs, Duration timeout) {
         return call(timeout, deadline -> engine.reads.reserve(wanted, readMs, deadline));
+    }
+
+    private CompletableFuture<ProvenPage> onceGiven(ProvenPage page, long deadlineNanos) {
+        List<FeedSection> sections = page.page().sections();
+        long height =
+                sections.isEmpty() ? 0 : engine.floor.give(sections.getLast().height());
+        return engine.gate.pass(height, deadlineNanos).thenApply(_ -> page);
     }
 
     void use(Signer next) {

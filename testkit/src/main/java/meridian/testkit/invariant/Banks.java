@@ -229,7 +229,7 @@ public final class Banks {
         /// A page of the feed that was asked for from the start of a height must explain every balance of the bank.
         public void found(long fromHeight, Feed feed) {
             if (!isPromised(bank)) return;
-            heldAt(feed.asOf());
+            heldAt(feed.asOf(), checker.early().height());
             Chain chain = checker.chain();
             var balances = chain.balancesOf(bank, Math.min(fromHeight - 1, feed.throughHeight()));
             for (FeedEntry entry : feed.entries()) {

@@ -250,6 +250,24 @@ class OwnFloorTest {
     }
 
     @Test
+    void norBelowAnEntryOfWhichTheInboxMayHaveTold() {
+        var told = new AtomicLong();
+        leaveTheStandbyBehind(() -> {
+            told.set(await(writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5)))
+                    .height());
+            consortium.runFor(ofSeconds(2));
+            assertFalse(await(spare.core().post().feed(told.get(), 0, ofSeconds(5)))
+                    .proven()
+                    .entries(0)
+                    .isEmpty());
+        });
+
+        var next = spare.balance(alice.id(), 1, true);
+        consortium.await("the read to end", next::isDone);
+        assertTrue(next.isCompletedExceptionally() || next.join().height() >= told.get(), "the read went back");
+    }
+
+    @Test
     void aReadWithNoCallerReturnsNoSuchHeight() {
         long height = send(writer, transfer()).height();
         leaveTheStandbyBehind(() -> {
