@@ -253,8 +253,9 @@ class OwnFloorTest {
     void norBelowAnEntryOfWhichTheInboxMayHaveTold() {
         var told = new AtomicLong();
         leaveTheStandbyBehind(() -> {
-            told.set(await(writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5)))
-                    .height());
+            SimBank payer = consortium.bank(1);
+            var credit = new Operation.Transfer(payer.newId(), payer.account(0).id(), alice.id(), 1);
+            told.set(send(payer.gateway(), credit).height());
             consortium.runFor(ofSeconds(2));
             assertFalse(await(spare.core().post().feed(told.get(), 0, ofSeconds(5)))
                     .proven()
