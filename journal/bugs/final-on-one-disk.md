@@ -17,7 +17,7 @@ which keep and deliver a copy. Without them, a receiver that is down or unwillin
 |---|---|
 | Always wait for the acknowledgement | A small sandbox has one gateway process, so the tutorial's return would never end |
 | Put the message on the ledger, encrypted | Every node would keep customers' data for ever |
-| Count any backup store | The default is on the data's disk. It counts only if all nodes are on loopback, where the blocks have no second disk either |
+| Count any backup store | The default is on the data's disk. It counts only [where the blocks have no second disk either](loopback-is-no-disk.md) |
 
 A process that serves both banks on a real ledger, with no spare and no store elsewhere, says `message_not_saved` until the acknowledgement.
 

@@ -233,7 +233,15 @@ public final class Courier {
         Errand errand = errands.get(new Name(from.bank(), noted.ref()));
         if (errand == null || (noted.reach() != Reach.IN_INBOX && noted.reach() != Reach.TAKEN)) return;
         if (errand.reach != Reach.TAKEN) errand.reach = noted.reach();
-        boolean sharesDisk = from.bank() == gateway.bank() ? post.isToItself(from) : spool.isSharedWith(from.bank());
+        boolean sharesProcess = from.bank() == gateway.bank() ? post.isToItself(from) : spool.isSharedWith(from.bank());
+        keptAt(errand, sharesProcess || isOwn(noted.disk()));
+    }
+
+    private boolean isOwn(long disk) {
+        return disk != Spool.UNNAMED && disk == spool.disk();
+    }
+
+    private void keptAt(Errand errand, boolean sharesDisk) {
         errand.isElsewhere |= !sharesDisk;
         if (sharesDisk) shelve(errand);
         review(errand);
@@ -247,15 +255,14 @@ public final class Courier {
         var name = new Name(copy.receiver(), copy.notice().ref(gateway.bank()));
         var saving = taken.contains(name) ? completedFuture(true) : send(name, copy.notice()).saving;
         var _ = saving.thenAccept(isSaved -> {
-            if (isSaved) from.reply(Note.encode(new Note.Copied(name.receiver(), name.ref())));
+            if (isSaved) from.reply(Note.encode(new Note.Copied(name.receiver(), name.ref(), spool.disk())));
         });
     }
 
     void copied(int from, Note.Copied copied) {
         Errand errand = errands.get(new Name(copied.receiver(), copied.ref()));
         if (errand == null || from != gateway.bank()) return;
-        errand.isElsewhere = true;
-        review(errand);
+        keptAt(errand, isOwn(copied.disk()));
     }
 
     /// A taken message stays until its mark is set, so that no crash comes between the two.

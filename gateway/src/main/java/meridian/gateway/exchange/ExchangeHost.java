@@ -21,7 +21,8 @@ import meridian.client.store.BackupSettings;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.port.Loop;
-import meridian.transport.io.Addresses;
+import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Role;
 import meridian.transport.loop.ThreadLoop;
 import org.jspecify.annotations.Nullable;
 
@@ -67,14 +68,19 @@ public final class ExchangeHost implements AutoCloseable {
         formerFolder = data.resolve("credits.1-" + whose);
 
         BackupSettings backups = hosted.backupSettings();
+        var disk = new OwnDisk(
+                data,
+                gateway.genesis().hash(),
+                () -> gateway.roster().nodes(Role.CORE).stream().map(Node::name).toList());
         shelf = new LetterShelf(
-                backups.store(), "letters/" + whose, keys, () -> isOnOneMachine() || !backups.sharesDiskWith(data));
+                backups.store(), "letters/" + whose, keys, () -> disk.holdsLedger() || !backups.sharesDiskWith(data));
         spool = new FolderSpool(
                 data.resolve("letters.1-" + whose),
                 data.resolve("inbox-mark.1-" + whose),
                 shelf,
                 side -> (side == Spool.Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet(),
-                bank -> bank != gateway.bank() && HOSTED.contains(bank));
+                bank -> bank != gateway.bank() && HOSTED.contains(bank),
+                disk::name);
         HOSTED.add(gateway.bank());
         lives = new Lives(gateway, machine);
     }
@@ -105,13 +111,6 @@ public final class ExchangeHost implements AutoCloseable {
             if (!isClosed) exchange().takeUpRestored();
         });
         if (!isDone) IN_A_MINUTE.execute(this::restore);
-    }
-
-    /// Such a ledger has no second disk even for its blocks, so there a folder stands for one.
-    private boolean isOnOneMachine() {
-        return gateway.roster().nodes().stream()
-                .map(node -> Addresses.resolve(node.address()).getAddress())
-                .allMatch(address -> address != null && address.isLoopbackAddress());
     }
 
     /// Its position was that of the oldest credit that the bank's system had yet to take. If none has reached

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,13 +44,21 @@ final class FolderSpool implements Spool {
     private final LetterShelf shelf;
     private final Consumer<Side> runOut;
     private final IntPredicate isNeighbour;
+    private final LongSupplier disk;
 
-    FolderSpool(Path folder, Path markFile, LetterShelf shelf, Consumer<Side> runOut, IntPredicate isNeighbour) {
+    FolderSpool(
+            Path folder,
+            Path markFile,
+            LetterShelf shelf,
+            Consumer<Side> runOut,
+            IntPredicate isNeighbour,
+            LongSupplier disk) {
         this.folder = folder;
         this.markFile = markFile;
         this.shelf = shelf;
         this.runOut = runOut;
         this.isNeighbour = isNeighbour;
+        this.disk = disk;
     }
 
     @Override
@@ -106,6 +115,11 @@ final class FolderSpool implements Spool {
     @Override
     public boolean isSharedWith(int bank) {
         return isNeighbour.test(bank);
+    }
+
+    @Override
+    public long disk() {
+        return disk.getAsLong();
     }
 
     @Override

@@ -21,9 +21,9 @@ sealed interface Note extends Writable {
             .with(3, Unpaid.class, Unpaid::read)
             .with(4, Inquiry.class, in -> new Inquiry(Ticket.read(in)))
             .with(5, Notice.class, Notice::read)
-            .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values())))
+            .with(6, Noted.class, in -> new Noted(Ticket.Ref.read(in), in.oneOf(Courier.Reach.values()), readDisk(in)))
             .with(7, Copy.class, in -> new Copy(in.u16(), Notice.read(in)))
-            .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in)))
+            .with(8, Copied.class, in -> new Copied(in.u16(), Ticket.Ref.read(in), readDisk(in)))
             .with(9, Reading.class, in -> new Reading(Ticket.Ref.read(in)));
 
     /// From the payer: a message with one transaction, and what the payee needs to work out its seal.
@@ -151,10 +151,12 @@ sealed interface Note extends Writable {
     }
 
     /// How far a [Notice] has come at one of the receiver's gateways.
-    record Noted(Ticket.Ref ref, Courier.Reach reach) implements Note {
+    ///
+    /// @param disk that has it. It is named only under version 4 of the rules
+    record Noted(Ticket.Ref ref, Courier.Reach reach, long disk) implements Note {
         @Override
         public void write(Writer out) {
-            out.put(ref).u8(reach.ordinal());
+            writeDisk(out.put(ref).u8(reach.ordinal()), disk);
         }
     }
 
@@ -167,11 +169,22 @@ sealed interface Note extends Writable {
     }
 
     /// A [Copy] is on the disk of one of them.
-    record Copied(int receiver, Ticket.Ref ref) implements Note {
+    record Copied(int receiver, Ticket.Ref ref, long disk) implements Note {
         @Override
         public void write(Writer out) {
-            out.u16(receiver).put(ref);
+            writeDisk(out.u16(receiver).put(ref), disk);
         }
+    }
+
+    private static long readDisk(Reader in) {
+        if (in.remaining() == 0) return Spool.UNNAMED;
+        long disk = in.i64();
+        MalformedException.require(disk != Spool.UNNAMED, "a disk's name is never zero");
+        return disk;
+    }
+
+    private static void writeDisk(Writer out, long disk) {
+        if (disk != Spool.UNNAMED) out.i64(disk);
     }
 
     static byte[] encode(Note note) {

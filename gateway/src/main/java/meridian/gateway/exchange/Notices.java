@@ -183,8 +183,9 @@ final class Notices {
         spool.remove(one.item);
     }
 
-    private static byte[] noted(Ticket.Ref ref, Reach reach) {
-        return Note.encode(new Note.Noted(ref, reach));
+    private byte[] noted(Ticket.Ref ref, Reach reach) {
+        return Note.encode(
+                new Note.Noted(ref, reach, gateway.agents().fourth() == null ? Spool.UNNAMED : spool.disk()));
     }
 
     private @Nullable Fate creditOf(int from, Note.Notice notice) {

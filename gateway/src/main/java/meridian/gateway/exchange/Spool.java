@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 /// Keeps the messages that need no verdict through a restart, at both gateways, until a bank's system has taken them.
 /// The ledger has at most their hashes, so nothing else could bring them back.
 public interface Spool {
+    /// In place of the name of a [#disk].
+    long UNNAMED = 0;
+
     /// Whether a message goes to the other bank or comes from it.
     enum Side {
         /// It moves nothing.
@@ -43,6 +46,10 @@ public interface Spool {
 
     /// Whether a gateway of that bank runs in this process, so that its copy may be on this same disk.
     boolean isSharedWith(int bank);
+
+    /// A name for its disk, by which another process sees that its own copy is no second one. It is [#UNNAMED] if any
+    /// other process will do.
+    long disk();
 
     /// For the operator's metrics.
     void countRunOut(Side side);

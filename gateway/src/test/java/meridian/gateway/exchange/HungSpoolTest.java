@@ -40,7 +40,7 @@ class HungSpoolTest {
     private static Spool spoolIn(Path folder, Path data) {
         var store = FolderStore.madeOnDemand(data.resolve("store"));
         var shelf = new LetterShelf(store, "letters", new SaltKeys(List.of(Hash.ZERO)), () -> true);
-        return new FolderSpool(folder, data.resolve("mark"), shelf, _ -> {}, _ -> false);
+        return new FolderSpool(folder, data.resolve("mark"), shelf, _ -> {}, _ -> false, () -> Spool.UNNAMED);
     }
 
     private static Spool.Item item(int number) {

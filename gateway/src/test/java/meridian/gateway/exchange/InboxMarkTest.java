@@ -26,7 +26,8 @@ class InboxMarkTest {
                 "letters",
                 new SaltKeys(List.of(Hash.ZERO)),
                 () -> true);
-        return new FolderSpool(data.resolve("letters"), data.resolve("mark"), shelf, _ -> {}, _ -> false);
+        return new FolderSpool(
+                data.resolve("letters"), data.resolve("mark"), shelf, _ -> {}, _ -> false, () -> Spool.UNNAMED);
     }
 
     @ParameterizedTest

@@ -18,6 +18,7 @@ public final class SimSpool implements Spool {
     private boolean isFailing;
     private int runOut;
     private int neighbour = -1;
+    private long disk = UNNAMED;
     private @Nullable Mark mark;
 
     /// Meanwhile it can neither write nor read a message.
@@ -47,6 +48,15 @@ public final class SimSpool implements Spool {
 
     public int runOut() {
         return runOut;
+    }
+
+    public void moveTo(long named) {
+        disk = named;
+    }
+
+    @Override
+    public long disk() {
+        return disk;
     }
 
     public void shareWith(int bank) {

@@ -160,6 +160,20 @@ class MessageLifeTest {
     }
 
     @Test
+    void anotherProcessOnTheSameDiskIsNoSecondOne() {
+        Offer original = banks.paid(10);
+        SimGateway spare = consortium.bank(PAYEE).addSpare();
+        List.of(payer, payee, spare).forEach(each -> each.spool().moveTo(7));
+        banks.systems.resume(spare);
+        consortium.runFor(ofSeconds(3));
+        assertEquals(NOT_SAVED, banks.giveBack(original, 4));
+        assertEquals(NOT_SAVED, statusOfReturn(original));
+
+        spare.spool().moveTo(8);
+        assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+    }
+
+    @Test
     void withNoSpareItIsFinalOnlyOnceItIsTaken() {
         Offer original = banks.paid(10);
         payee.spool().shareWith(0);

@@ -78,7 +78,7 @@ public final class FolderStore implements ObjectStore {
 
     /// Whether its objects take room that this file's neighbours could use.
     public boolean sharesDiskWith(Path file) throws IOException {
-        return !Files.exists(root) || Files.getFileStore(root).equals(Files.getFileStore(file));
+        return !Files.exists(root) || Disks.numberOf(root) == Disks.numberOf(file);
     }
 
     @Override
