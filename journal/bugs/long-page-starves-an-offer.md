@@ -6,7 +6,7 @@
 
 **Cause.** `message inbox` asked for 256 messages, and synced and answered each in turn. It managed 531 offers in the whole run, so a page took longer than an offer lasts, and a new offer had to wait for the next page.
 
-**Fix.** With `--follow` it asks for a quarter of a second's work. The SDK's `inbox` takes a limit, as the HTTP call does.
+**Fix.** With `--follow` it asks for a quarter of a second's work. The SDK's `inbox` takes a limit, as the HTTP call does. TypeScript's sizes its pages as the command does.
 
 **Still open.** That is not the only cause. With the fix, one such run paid two of the ten.
 
@@ -14,4 +14,4 @@
 
 Offers also ran out around a payee's restart. Those had to wait 3 s for a new writer, and needed a proof under 1.2 s old, until [acceptances went on the ledger](needless-silence.md#the-lease-of-an-acceptance).
 
-**Test.** `PageSizeTest`.
+**Test.** `PageSizeTest` and `typescript/test/offline/inbox.test.ts`.

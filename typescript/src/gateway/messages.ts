@@ -75,12 +75,29 @@ export interface Link {
   checked(receipt: unknown): Receipt & { file: string };
 }
 
+interface Polled {
+  url: string;
+  limit: number;
+  reply?: Reply;
+}
+
 const POLL_MS = 10_000;
 const PAUSE_MS = 250;
 
 /** A payee takes its time, but a frozen gateway must be left well within a payment's limit. */
 const SILENCE_MS = 2500;
 
+/** An offer waits until the page before it is worked off, so a page holds only this much of its reader's work. */
+const PAGE_MS = 250;
+const LEAST_PAGE = 4;
+const MOST_PAGE = 256;
+
+function nextLimit(limit: number, taken: number, workMs: number): number {
+  const fitting = taken === 0 ? limit : Math.floor((taken * PAGE_MS) / workMs);
+  return Math.max(LEAST_PAGE, Math.min(fitting, 2 * limit, MOST_PAGE));
+}
+
+const isDenial = ({ status }: Reply) => status === 401 || status === 403;
 const isPassing = ({ status }: Reply) => status >= 500 || status === 429 || status === 408;
 
 /** ISO 20022 between this bank and others. */
@@ -127,28 +144,36 @@ export class Messages {
     const over = new AbortController();
     const end = () => over.abort();
     stop?.addEventListener("abort", end);
-    const poll = async (url: string, ack: bigint): Promise<{ url: string; reply?: Reply }> => {
+    const { urls } = this.#link.addresses;
+    // One gateway may just have yet to load a new token.
+    const denying = new Set<string>();
+    const poll = async (url: string, ack: bigint, limit: number): Promise<Polled> => {
       while (!over.signal.aborted && !stop?.aborted) {
-        const call = { method: "GET", path: "inbox", query: { ack: `${ack}` }, until: performance.now() + POLL_MS };
+        const query = { ack: `${ack}`, limit: `${limit}` };
+        const call = { method: "GET", path: "inbox", query, until: performance.now() + POLL_MS };
         const reply = await request(url, this.#link.token, call, over.signal).catch(() => undefined);
-        if (reply && !isPassing(reply)) return { url, reply };
+        if (reply && isDenial(reply)) denying.add(url);
+        else denying.delete(url);
+        const waitsForToken = denying.has(url) && urls.some((other) => !denying.has(other));
+        if (reply && !isPassing(reply) && !waitsForToken) return { url, limit, reply };
         await setTimeout(PAUSE_MS);
       }
-      return { url };
+      return { url, limit };
     };
-    const polls = new Map(this.#link.addresses.urls.map((url) => [url, poll(url, 0n)]));
+    const polls = new Map(urls.map((url) => [url, poll(url, 0n, LEAST_PAGE)]));
     try {
       for (;;) {
-        const { url, reply } = await Promise.race(polls.values());
+        const { url, limit, reply } = await Promise.race(polls.values());
         if (!reply) return;
         const { messages, ack } = shaped(pageSchema, jsonOf(reply, this.#link.told));
+        const gotMs = performance.now();
         for (const message of messages) {
           if ("height" in message) this.#link.told(message.height ?? 0n);
           yield message;
         }
         // To the back, so that a busy gateway cannot keep the other's page waiting.
         polls.delete(url);
-        polls.set(url, poll(url, ack));
+        polls.set(url, poll(url, ack, nextLimit(limit, messages.length, performance.now() - gotMs)));
       }
     } finally {
       end();

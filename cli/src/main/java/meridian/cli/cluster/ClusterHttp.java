@@ -227,7 +227,7 @@ public final class ClusterHttp implements AutoCloseable {
 
     /// The process does not take this token, which another of the bank's may.
     public static final class Denied extends CommandFailure {
-        Denied(String cause) {
+        public Denied(String cause) {
             super(cause);
         }
     }

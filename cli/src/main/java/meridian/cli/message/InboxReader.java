@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -45,6 +46,7 @@ final class InboxReader {
     // Guarded by this object's monitor.
     private final SequencedSet<String> seen = new LinkedHashSet<>();
     private final Set<String> answered = new LinkedHashSet<>();
+    private final Set<Messages> denying = new HashSet<>();
     private boolean hasTaken;
     private boolean wasServed;
     private @Nullable RuntimeException outage;
@@ -69,7 +71,7 @@ final class InboxReader {
     void read(List<Messages> gateways) throws InterruptedException {
         try (var threads = Executors.newCachedThreadPool()) {
             for (Future<Boolean> reader : threads.invokeAll(gateways.stream()
-                    .<Callable<Boolean>>map(gateway -> () -> follow(gateway))
+                    .<Callable<Boolean>>map(gateway -> () -> follow(gateway, gateways.size()))
                     .toList())) {
                 if (reader.state() == Future.State.FAILED)
                     throw new CommandFailure(Causes.describe(reader.exceptionNow()), reader.exceptionNow());
@@ -86,7 +88,7 @@ final class InboxReader {
         }
     }
 
-    private boolean follow(Messages gateway) throws InterruptedException {
+    private boolean follow(Messages gateway, int gateways) throws InterruptedException {
         try {
             long ack = 0;
             boolean isDown = false;
@@ -98,7 +100,8 @@ final class InboxReader {
                     ack = take(gateway, page);
                     size.took(page.messages().size(), Duration.ofNanos(System.nanoTime() - gotNanos));
                     isDown = false;
-                } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | Vigil.Silent e) {
+                } catch (ClusterHttp.Unanswered | ClusterHttp.NotNow | Vigil.Silent | ClusterHttp.Denied e) {
+                    if (e instanceof ClusterHttp.Denied && deniedBy(gateway) == gateways) throw e;
                     if (!isDown) noteOutage(e);
                     isDown = true;
                     Thread.sleep(POLL);
@@ -114,7 +117,7 @@ final class InboxReader {
     }
 
     private long take(Messages gateway, Messages.Page page) throws InterruptedException {
-        served();
+        served(gateway);
         for (InboxMessage message : page.messages()) {
             keep(message);
             if (verdict == null || !message.isOffer()) continue;
@@ -171,7 +174,14 @@ final class InboxReader {
         Terminal.note(Causes.describe(cause) + "; waiting");
     }
 
-    private synchronized void served() {
+    /// Counts those that deny the token. One may just have yet to load a new one.
+    private synchronized int deniedBy(Messages gateway) {
+        denying.add(gateway);
+        return denying.size();
+    }
+
+    private synchronized void served(Messages gateway) {
+        denying.remove(gateway);
         wasServed = true;
     }
 

@@ -2,11 +2,15 @@ package meridian.cli.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import meridian.cli.CommandFailure;
+import meridian.cli.cluster.ClusterHttp;
 import meridian.gateway.sdk.Messages;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +18,27 @@ import org.junit.jupiter.api.io.TempDir;
 class InboxReaderTest {
     private static final String PAGE = """
             {"messages": [{"type": "camt.056", "ref": "r", "from": "B02", "xml": "<again/>"}], "ack": 1}""";
+
+    private static Messages denying() {
+        return new Messages((_, _) -> {
+            throw new ClusterHttp.Denied("the token is wrong");
+        });
+    }
+
+    @Test
+    void aGatewayThatDeniesTheTokenDoesNotEndTheReadingOfTheOther(@TempDir Path folder) throws Exception {
+        var serving = new Messages((_, _) -> PAGE.getBytes(UTF_8));
+        new InboxReader(folder, null, Duration.ofMinutes(1)).read(List.of(denying(), serving));
+
+        assertEquals("<again/>", Files.readString(folder.resolve("r.camt.056.xml")));
+    }
+
+    @Test
+    void aTokenThatAllDenyEndsIt(@TempDir Path folder) {
+        var failure = assertThrows(
+                CommandFailure.class, () -> new InboxReader(folder, null, null).read(List.of(denying(), denying())));
+        assertTrue(failure.toString().contains("the token is wrong"));
+    }
 
     @Test
     void aRepeatNeverWritesIntoTheFileThatWasAcknowledged(@TempDir Path folder) throws Exception {
