@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -37,6 +38,7 @@ import meridian.protocol.wire.Reader;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -99,6 +101,35 @@ class InboxApiTest extends MessagesOverHttp {
             return !found.isEmpty();
         });
         return found.getFirst();
+    }
+
+    private record Shown(UUID id, String sent, JsonNode offer) {}
+
+    /// An offer that B02 has been shown, and that had a second or more left after `then`. It tries ever longer ones
+    /// until the machine is quick enough for that.
+    private Shown endingSoon(String to, Executable then, Executable undo) throws Throwable {
+        for (Duration left = Duration.ofSeconds(3); ; left = left.multipliedBy(2)) {
+            assertTrue(left.toSeconds() < 60, "no offer was shown in time");
+            UUID id = randomUUID();
+            ledger.awaitServing(GATEWAY);
+            Instant last = Instant.now().plus(left).minusSeconds(1);
+            String sent = endingIn(left, transaction(id, "B01-1", to, "1"));
+            Optional<JsonNode> offer = Optional.empty();
+            while (offer.isEmpty() && Instant.now().isBefore(last)) {
+                var _ = ledger.asBank("B01", "/v1/messages?timeout_ms=50", sent);
+                offer = ledger.asBank("B02", "/v1/inbox?timeout_ms=100", null)
+                        .json()
+                        .path("messages")
+                        .valueStream()
+                        .filter(each ->
+                                each.has("ticket") && Json.text(each, "id").equals(id.toString()))
+                        .findFirst();
+            }
+            if (offer.isEmpty()) continue;
+            then.execute();
+            if (Instant.now().isBefore(last)) return new Shown(id, sent, offer.get());
+            undo.execute();
+        }
     }
 
     private List<String> outcomeAt(String bank, UUID id) throws Exception {
@@ -199,11 +230,10 @@ class InboxApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void silenceEndsInACertifiedRejectionAtBothBanks() throws Exception {
-        UUID id = randomUUID();
-        String sent = endingIn(Duration.ofSeconds(4), transaction(id, "B01-1", "B02-3", "1"));
-        offer("B01", sent);
-        var _ = next("B02", "pacs.008", id);
+    void silenceEndsInACertifiedRejectionAtBothBanks() throws Throwable {
+        Shown shown = endingSoon("B02-3", () -> {}, () -> {});
+        UUID id = shown.id();
+        String sent = shown.sent();
 
         assertEquals(List.of("RJCT AB05"), send("B01", sent));
         assertEquals("RJCT", Json.text(next("B02", "pacs.002", id), "status"));
@@ -219,11 +249,10 @@ class InboxApiTest extends MessagesOverHttp {
     }
 
     @Test
-    void aTicketGivesTheOutcomeAndItsProofAfterBothGatewaysAreLost() throws Exception {
-        UUID id = randomUUID();
-        offer("B01", endingIn(Duration.ofSeconds(5), transaction(id, "B01-1", "B02-4", "1")));
-        JsonNode offer = next("B02", "pacs.008", id);
-        ledger.stop(GATEWAY);
+    void aTicketGivesTheOutcomeAndItsProofAfterBothGatewaysAreLost() throws Throwable {
+        Shown shown = endingSoon("B02-4", () -> ledger.stop(GATEWAY), () -> ledger.start(GATEWAY));
+        UUID id = shown.id();
+        JsonNode offer = shown.offer();
         ledger.start(GATEWAY);
 
         var cancel =
