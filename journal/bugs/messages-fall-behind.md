@@ -13,6 +13,6 @@ Its test also found refusals with no cause. The repeat of an unanswered offer co
 
 **Measured.** Before the first fix, a driver that never resends offered one process about 11,000 a second for 30 s, on a machine with a load of 170. It got 23,964 paid, 15,604 rejected as late, and 310,000 refused, half of them within 0.15 s. A single payment was paid 2.1 s after the flood. So the gateway itself did recover. No run on quiet cores was made.
 
-**Still open.** The offers that show the overload run out. A window that starts small would prevent that, but would refuse most of each bulk to a quick payee.
+The offers that showed the overload still ran out, so [a window](offers-ran-out-before-any-was-refused.md) has replaced that rule.
 
 **Test.** `SwampedPayeeTest`.

@@ -112,6 +112,7 @@ record Offering(
             var draft = new Offers.Draft(
                     sent.deadlineMs(),
                     latestMs(position),
+                    isShownFirst,
                     deadlineMs -> letterOf(position, until.apply(deadlineMs), seal));
             byte[] offer = letterOf(position, ticket, seal);
             return isUpToDateOn(payee)

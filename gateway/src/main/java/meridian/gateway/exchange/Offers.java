@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ import meridian.gateway.iso.Obstacle;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /// The payer's side: the offers that wait for a verdict. They are lost with the gateway, and the bank's system then
@@ -55,28 +58,46 @@ final class Offers {
 
     /// @param latestMs the deadline to which it may be [prolonged][#prolong]
     /// @param letterFor writes it with a deadline
-    record Draft(long deadlineMs, long latestMs, LongFunction<byte[]> letterFor) {}
+    /// @param isForSystem otherwise the payee's gateway answers it
+    record Draft(long deadlineMs, long latestMs, boolean isForSystem, LongFunction<byte[]> letterFor) {}
 
     /// @param waiting the request that made it, and the resends whose calls are open
+    /// @param letter null until it leaves
     private record Open(
             Terms terms,
             Draft draft,
-            Letter letter,
+            @Nullable Letter letter,
             long deadlineMs,
             long endNanos,
             long number,
             List<CompletableFuture<Heard>> waiting) {}
+
+    private static final Comparator<Open> BY_END =
+            Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number);
+
+    /// @param lastMs when half of its time is over. It is then refused, which unlike a rejection leaves its id free
+    private record Unsent(Bytes letter, long lastMs) {}
+
+    /// A payee's system and its gateway each have their own pace.
+    private record Answerer(int bank, boolean isSystem) {}
+
+    private static final class Lane {
+        final PayeePace pace = new PayeePace();
+        final NavigableMap<Open, Unsent> unsent = new TreeMap<>(BY_END);
+
+        /// Whether one has waited in vain since none waited.
+        boolean isSwamped;
+    }
 
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
     private final Map<Ticket.Ref, Open> open = new HashMap<>();
     private final Map<UUID, List<Terms>> byId = new HashMap<>();
-    private final NavigableSet<Open> byEnd =
-            new TreeSet<>(Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number));
+    private final NavigableSet<Open> byEnd = new TreeSet<>(BY_END);
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
     private final SequencedMap<Ticket.Ref, Long> sentNanos = new LinkedHashMap<>();
-    private final Map<Integer, PayeePace> paces = new HashMap<>();
+    private final Map<Answerer, Lane> lanes = new LinkedHashMap<>();
     private long opened;
 
     Offers(Gateway gateway, Loop loop, Post post) {
@@ -109,26 +130,60 @@ final class Offers {
         long deadlineMs = draft.deadlineMs;
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(terms.payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
-        boolean isBehind = post.isBehind(terms.payee) || paceOf(terms).refuses(deadlineMs - nowMs(), runningMs());
-        Letter letter = isBehind ? null : post.ask(terms.payee, offer);
-        if (letter == null) return nothing(Obstacle.TOO_MANY_OFFERS);
+        Lane lane = laneOf(terms, draft);
+        long lifeMs = deadlineMs - nowMs();
+        if (post.isBehind(terms.payee)
+                || (lane.isSwamped && lane.unsent.size() >= lane.pace.window(lifeMs, runningMs())))
+            return nothing(Obstacle.TOO_MANY_OFFERS);
         var heard = new CompletableFuture<Heard>();
-        add(terms, draft, letter, deadlineMs, new ArrayList<>(List.of(heard)));
+        Open made = add(terms, draft, null, deadlineMs, new ArrayList<>(List.of(heard)));
+        lane.unsent.put(made, new Unsent(new Bytes(offer), runningMs() + lifeMs / 2));
+        advance(lane);
         return heard;
+    }
+
+    private void advance(Lane lane) {
+        while (!lane.unsent.isEmpty()) {
+            Open next = lane.unsent.firstKey();
+            Unsent unsent = lane.unsent.firstEntry().getValue();
+            boolean isLate = runningMs() > unsent.lastMs;
+            if (!isLate && !lane.pace.admits(next.deadlineMs - nowMs(), runningMs())) return;
+            Letter letter = isLate ? null : post.ask(next.terms.payee, unsent.letter.array());
+            if (letter == null) {
+                lane.isSwamped = true;
+                giveUp(next);
+            } else {
+                replace(next, letter, next.deadlineMs);
+                lane.pace.sent(next.terms.ref, runningMs());
+            }
+        }
+        lane.isSwamped = false;
+        lane.pace.rest();
     }
 
     /// Its payee is not silent, but not ready either. So it is made again with a later deadline, if it may have one.
     void prolong(int from, Ticket.Ref ref) {
         Open offer = open.get(ref);
-        if (offer == null || offer.terms.payee != from || offer.deadlineMs - nowMs() > PROLONGED_MS * 3 / 4) return;
+        if (offer == null || offer.terms.payee != from || offer.letter == null) return;
+        laneOf(offer.terms, offer.draft).pace.isNotReady();
+        if (offer.deadlineMs - nowMs() > PROLONGED_MS * 3 / 4) return;
         long deadlineMs = Math.min(offer.draft.latestMs, nowMs() + PROLONGED_MS);
         Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.draft.letterFor.apply(deadlineMs)) : null;
-        if (letter == null) return;
-        remove(offer);
-        add(offer.terms, offer.draft, letter, deadlineMs, offer.waiting);
+        if (letter != null) replace(offer, letter, deadlineMs);
     }
 
-    private void add(Terms terms, Draft draft, Letter letter, long deadlineMs, List<CompletableFuture<Heard>> waiting) {
+    private void replace(Open offer, Letter letter, long deadlineMs) {
+        remove(offer);
+        var _ = add(offer.terms, offer.draft, letter, deadlineMs, offer.waiting);
+        sentNanos.put(offer.terms.ref, loop.nanoTime());
+    }
+
+    private Open add(
+            Terms terms,
+            Draft draft,
+            @Nullable Letter letter,
+            long deadlineMs,
+            List<CompletableFuture<Heard>> waiting) {
         var made = new Open(
                 terms,
                 draft,
@@ -138,10 +193,9 @@ final class Offers {
                 opened++,
                 waiting);
         open.put(terms.ref, made);
-        paceOf(terms).count(1);
         byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
         byEnd.add(made);
-        sentNanos.put(terms.ref, loop.nanoTime());
+        return made;
     }
 
     List<Terms> openUnder(UUID id) {
@@ -150,13 +204,18 @@ final class Offers {
 
     void answered(Line from, SignedVerdict verdict) {
         Open offer = open.get(verdict.word().ref());
-        PayeePace pace = paces.get(from.bank());
-        if (offer == null && pace != null) pace.answeredLate();
+        for (boolean isSystem : List.of(true, false)) {
+            Lane lane = lanes.get(new Answerer(from.bank(), isSystem));
+            if (lane != null) lane.pace.heard(runningMs());
+        }
         if (offer == null || offer.terms.payee != from.bank() || !isSignedBy(from.bank(), verdict)) return;
         // An acceptance that has lapsed on its way would only use up the id.
         if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
-        post.answered(offer.letter, from);
+        if (offer.letter != null) post.answered(offer.letter, from);
+        Lane lane = laneOf(offer.terms, offer.draft);
+        lane.pace.answered(offer.terms.ref, runningMs());
         close(offer, new Heard.Said(verdict, offer.deadlineMs));
+        advance(lane);
     }
 
     /// Whether no gateway can be taken to look after it any more.
@@ -165,12 +224,12 @@ final class Offers {
     }
 
     void tick() {
-        while (!byEnd.isEmpty() && isOver(byEnd.first()))
-            close(byEnd.first(), new Heard.Nothing(Obstacle.PAYEE_SILENT));
+        while (!byEnd.isEmpty() && isOver(byEnd.first())) giveUp(byEnd.first());
+        lanes.values().forEach(this::advance);
         while (!sentNanos.isEmpty() && loop.nanoTime() - sentNanos.firstEntry().getValue() >= REPEAT_NANOS) {
             Open unanswered = requireNonNull(open.get(sentNanos.firstEntry().getKey()));
             sentNanos.putLast(unanswered.terms.ref, loop.nanoTime());
-            post.repeat(unanswered.terms.payee, unanswered.letter);
+            post.repeat(unanswered.terms.payee, requireNonNull(unanswered.letter));
         }
     }
 
@@ -199,28 +258,31 @@ final class Offers {
         return verdict.isUnderItsStamp();
     }
 
-    private PayeePace paceOf(Terms offer) {
-        return paces.computeIfAbsent(offer.payee, _ -> new PayeePace());
+    private Lane laneOf(Terms terms, Draft draft) {
+        return lanes.computeIfAbsent(new Answerer(terms.payee, draft.isForSystem), _ -> new Lane());
     }
 
     private long runningMs() {
         return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
     }
 
+    private void giveUp(Open offer) {
+        laneOf(offer.terms, offer.draft).pace.ranOut(offer.terms.ref, runningMs());
+        close(offer, new Heard.Nothing(offer.letter == null ? Obstacle.TOO_MANY_OFFERS : Obstacle.PAYEE_SILENT));
+    }
+
     private void close(Open offer, Heard heard) {
-        if (heard instanceof Heard.Said) paceOf(offer.terms).answered(runningMs());
-        else paceOf(offer.terms).ranOut(runningMs());
         remove(offer);
         List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
     }
 
     private void remove(Open offer) {
         open.remove(offer.terms.ref);
-        paceOf(offer.terms).count(-1);
         byId.computeIfPresent(offer.terms.id, (_, all) -> all.remove(offer.terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
         sentNanos.remove(offer.terms.ref);
-        post.withdraw(offer.terms.payee, offer.letter);
+        if (offer.letter == null) laneOf(offer.terms, offer.draft).unsent.remove(offer);
+        else post.withdraw(offer.terms.payee, offer.letter);
     }
 
     static CompletableFuture<Heard> nothing(Obstacle why) {

@@ -1,59 +1,111 @@
 package meridian.gateway.exchange;
 
-import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
-/// Whether one payee would come to a new offer in time. A long wait proves nothing, since a payee may think for
-/// seconds.
-/// So it counts as swamped only once many offers have run out, and for as long as it is then offered too much.
+/// Whether one payee would come to another offer in time. Its *backlog* is the offers that it has yet to reach. That
+/// may be only a few at first, and each verdict shows how many more.
+///
+/// A payee that takes seconds for its first verdict cannot be tried out within an offer's life, and may well think
+/// about
+/// any number at once. So it is not *paced* until offers run out.
 final class PayeePace {
-    /// So few are never a sign of overload.
-    private static final int FEW = 64;
+    private static final int FIRST_BACKLOG = 16;
+    private static final int LEAST_BACKLOG = 2;
 
-    private static final long MEMORY_MS = 4_000;
+    /// For each round of verdicts.
+    private static final int GROWTH = 4;
 
-    private final ArrayDeque<Long> answeredMs = new ArrayDeque<>();
-    private final ArrayDeque<Long> ranOutMs = new ArrayDeque<>();
-    private int open;
-    private boolean isSwamped;
-    private long swampedMs;
-    private boolean hasAnsweredLate;
+    /// So many earlier offers count as reached with each verdict, since a payee may put some aside.
+    private static final int OVERTAKEN = 3;
 
-    /// So many offers have been made, or if negative have ended.
-    void count(int offers) {
-        open += offers;
+    private static final long QUICK_MS = 1_000;
+
+    /// The least work that a payee is given. The less it has, the more can its pace fall before an offer runs out.
+    private static final long LEAST_WORK_MS = 1_500;
+
+    /// One that says nothing for this long is down, and gets all offers when it is back.
+    private static final long SILENT_MS = 8_000;
+
+    /// An offer in the backlog, and how far the payee had come when it left.
+    private record Sent(long number, long atMs, long reached, long reachedMs) {}
+
+    private final SequencedMap<Ticket.Ref, Sent> backlog = new LinkedHashMap<>();
+    private long sent;
+    private long reached;
+    private long reachedMs;
+    private boolean wasHeard;
+    private long heardMs;
+    private boolean isPaced;
+
+    /// The last verdict has shown so many offers reached in so much time. None is known after a rest.
+    private long roundOffers;
+
+    private long roundMs;
+
+    /// The longest wait for a verdict since the last rest, as between two polls of the payee's system.
+    private long pauseMs;
+
+    /// The backlog below which an offer with this much time left may leave.
+    long window(long lifeMs, long nowMs) {
+        isPaced &= isUp(nowMs);
+        if (!isPaced && !backlog.isEmpty() && nowMs - oldest().atMs >= QUICK_MS) return Long.MAX_VALUE;
+        if (roundOffers == 0) return FIRST_BACKLOG;
+        long workMs = Math.min(Math.max(LEAST_WORK_MS, GROWTH * pauseMs), lifeMs * 2 / 3);
+        return Math.clamp(roundOffers * workMs / roundMs, LEAST_BACKLOG, Math.max(FIRST_BACKLOG, GROWTH * roundOffers));
     }
 
-    void answered(long nowMs) {
-        recent(answeredMs, nowMs).add(nowMs);
+    boolean admits(long lifeMs, long nowMs) {
+        return backlog.size() < window(lifeMs, nowMs);
     }
 
-    void answeredLate() {
-        hasAnsweredLate = true;
+    void sent(Ticket.Ref offer, long nowMs) {
+        if (backlog.isEmpty()) reachedMs = nowMs;
+        backlog.put(offer, new Sent(sent++, nowMs, reached, reachedMs));
     }
 
-    void ranOut(long nowMs) {
-        recent(ranOutMs, nowMs).add(nowMs);
-        if (ranOutMs.size() <= FEW) return;
-        ranOutMs.removeFirst();
-        isSwamped = true;
-        swampedMs = nowMs;
+    /// Of any verdict, even a late one.
+    void heard(long nowMs) {
+        wasHeard = true;
+        heardMs = nowMs;
     }
 
-    /// A payee that answers nothing is down, and gets all offers when it is back.
-    ///
-    /// @param lifeMs a quarter of it is kept for the transfer
-    boolean refuses(long lifeMs, long nowMs) {
-        isSwamped &= nowMs - swampedMs <= MEMORY_MS;
-        hasAnsweredLate &= isSwamped;
-        long answers = recent(answeredMs, nowMs).size();
-        boolean isUp = answers > 0 || hasAnsweredLate;
-        boolean refuses = isSwamped && isUp && open > Math.max(FEW, answers * (lifeMs * 3 / 4) / MEMORY_MS);
-        if (refuses) swampedMs = nowMs;
-        return refuses;
+    void answered(Ticket.Ref offer, long nowMs) {
+        Sent left = backlog.remove(offer);
+        if (left == null) return;
+        reached++;
+        for (int i = 0; i < OVERTAKEN && !backlog.isEmpty() && oldest().number < left.number; i++) {
+            backlog.pollFirstEntry();
+            reached++;
+        }
+        isPaced |= nowMs - left.atMs < QUICK_MS;
+        roundOffers = reached - left.reached;
+        roundMs = Math.max(1, nowMs - left.reachedMs);
+        pauseMs = Math.max(pauseMs, nowMs - reachedMs);
+        reachedMs = nowMs;
     }
 
-    private static ArrayDeque<Long> recent(ArrayDeque<Long> timesMs, long nowMs) {
-        while (!timesMs.isEmpty() && nowMs - timesMs.getFirst() > MEMORY_MS) timesMs.removeFirst();
-        return timesMs;
+    void ranOut(Ticket.Ref offer, long nowMs) {
+        isPaced |= backlog.remove(offer) != null && backlog.size() > FIRST_BACKLOG && isUp(nowMs);
+    }
+
+    /// It has begun anew, and must read its feed before it answers.
+    void isNotReady() {
+        isPaced = false;
+    }
+
+    /// No offer waits to leave.
+    void rest() {
+        if (!backlog.isEmpty()) return;
+        roundOffers = 0;
+        pauseMs = 0;
+    }
+
+    private boolean isUp(long nowMs) {
+        return wasHeard && nowMs - heardMs < SILENT_MS;
+    }
+
+    private Sent oldest() {
+        return backlog.firstEntry().getValue();
     }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -17,12 +18,22 @@ import meridian.gateway.iso.Verdict;
 import meridian.testkit.ExpectedFailure;
 import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The payee's system works through its offers in order, at 20 a second.
 class SwampedPayeeTest {
     private final Correspondents banks = new Correspondents();
     private final SequencedMap<Ticket.Ref, Ticket> queue = new LinkedHashMap<>();
     private int made;
+    private Duration work = ofMillis(50);
+    private Duration sleep = Duration.ZERO;
+
+    /// Unless this is zero, it answers each offer so long after it came, however many there are.
+    private Duration thought = Duration.ZERO;
+
+    private boolean ignoresEveryOther;
 
     SwampedPayeeTest() {
         poll(0);
@@ -49,9 +60,61 @@ class SwampedPayeeTest {
     }
 
     @Test
-    @KnownBug("offers ran out")
     void soIsTheFirstOfTheOverload() {
         Set<Verdict> first = offer(100, 3);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertTrue(first.contains(Verdict.PAID));
+        assertFalse(first.stream().anyMatch(Verdict::isRejection), "offers ran out");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 7, 25", "300, 50, 1"})
+    void noneRunsOutInABurstOrACreepingOverload(int eachMs, int perSecond, int seconds) {
+        work = ofMillis(eachMs);
+        Set<Verdict> statuses = offer(perSecond, seconds);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertEquals(Set.of(Verdict.PAID, Verdict.pending("too_many_offers")), statuses);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 700, 5000})
+    void aBulkIsAllPaidByAPayeeThatThinksAboutEveryOfferAtOnce(int thoughtMs) {
+        thought = ofMillis(thoughtMs);
+        Set<Verdict> statuses = offer(200, 1);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertEquals(Set.of(Verdict.PAID), statuses);
+    }
+
+    @Test
+    void soIsItByOneThatPollsOnceASecond() {
+        thought = ofMillis(1);
+        sleep = ofSeconds(1);
+        Set<Verdict> statuses = offer(250, 1);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertEquals(Set.of(Verdict.PAID), statuses);
+    }
+
+    @Test
+    void offersThatItIgnoresKeepNoOtherOut() {
+        thought = ofMillis(10);
+        ignoresEveryOther = true;
+        Set<Verdict> statuses = offer(25, 6);
+        banks.consortium.runFor(ofSeconds(9));
+
+        assertEquals(Set.of(Verdict.PAID, Verdict.rejected("AB05", "payee_silent")), statuses);
+    }
+
+    /// Until its first verdict, it looks like one that thinks about every offer at once.
+    @Test
+    @KnownBug("offers ran out")
+    void noneRunsOutAtAPayeeThatTakesSecondsForEach() {
+        work = ofSeconds(2);
+        banks.consortium.runFor(ofMillis(100));
+        Set<Verdict> first = offer(25, 1);
         banks.consortium.runFor(ofSeconds(8));
 
         assertTrue(first.contains(Verdict.PAID));
@@ -73,18 +136,24 @@ class SwampedPayeeTest {
     private void poll(long ack) {
         banks.systems.poll(banks.payee, ack, ofSeconds(1), page -> {
             for (Delivery each : page.messages()) {
-                if (each instanceof Delivery.Offered shown)
-                    queue.put(shown.ticket().ref(), shown.ticket());
+                if (each instanceof Delivery.Offered shown) take(shown);
                 if (each instanceof Delivery.Ended over)
                     queue.remove(over.fate().ref());
             }
-            poll(page.ack());
+            if (sleep.isZero()) poll(page.ack());
+            else banks.consortium.after(sleep, () -> poll(page.ack()));
         });
+    }
+
+    private void take(Delivery.Offered shown) {
+        if (ignoresEveryOther && shown.ticket().id().getLeastSignificantBits() % 2 == 0) return;
+        if (thought.isZero()) queue.put(shown.ticket().ref(), shown.ticket());
+        else banks.consortium.after(thought, () -> banks.systems.judge(banks.payee, shown.ticket(), ""));
     }
 
     private void answerNext() {
         if (!queue.isEmpty())
             banks.systems.judge(banks.payee, queue.pollFirstEntry().getValue(), "");
-        banks.consortium.after(ofMillis(50), this::answerNext);
+        banks.consortium.after(work, this::answerNext);
     }
 }
