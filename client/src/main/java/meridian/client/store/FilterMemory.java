@@ -49,9 +49,15 @@ final class FilterMemory {
 
     /// How many of the wanted words there is room for, once `replaced` is closed.
     synchronized long room(long wanted, @Nullable Words replaced) {
-        if (wanted <= mostOnHeap) return wanted;
+        long onHeap = roomOnHeap(replaced);
+        if (wanted <= onHeap) return wanted;
         long freed = replaced == null || replaced.arena == null ? 0 : replaced.count;
-        return Math.clamp(allowance.getAsLong() - taken + freed, mostOnHeap, wanted);
+        return Math.clamp(allowance.getAsLong() - taken + freed, onHeap, wanted);
+    }
+
+    private long roomOnHeap(@Nullable Words replaced) {
+        long freed = replaced == null || replaced.arena != null ? 0 : replaced.count;
+        return Math.max(IdFilter.LEAST_WORDS, mostOnHeap - takenOfHeap + freed);
     }
 
     /// As many zeroed words as there is [#room] for.
@@ -61,8 +67,7 @@ final class FilterMemory {
         boolean isOnHeap;
         synchronized (this) {
             count = room(wanted, replaced);
-            long freed = replaced == null || replaced.arena != null ? 0 : replaced.count;
-            isOnHeap = count <= IdFilter.LEAST_WORDS || takenOfHeap - freed + count <= mostOnHeap;
+            isOnHeap = count <= roomOnHeap(replaced);
             count(isOnHeap, count);
         }
         if (isOnHeap) return new Words(new long[(int) count]);

@@ -26,6 +26,7 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBufferManager;
 
 /// The memory, options and files that all stores of a process share, so that many gateways cost little more than one.
@@ -41,6 +42,8 @@ public final class RocksResources implements AutoCloseable {
     /// A flush that hangs keeps its thread, so even a small machine has several.
     private static final int FLUSHING_THREADS = 8;
 
+    private static final int FILES_TO_MERGE = 16;
+    private static final int MOST_MERGING_THREADS = 256;
     /// They mostly wait for the disk, and exist only while they are needed.
     private static final int LOOKAHEAD_THREADS = 32;
 
@@ -91,7 +94,7 @@ public final class RocksResources implements AutoCloseable {
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)
-            .setLevel0FileNumCompactionTrigger(16)
+            .setLevel0FileNumCompactionTrigger(FILES_TO_MERGE)
             .setLevel0SlowdownWritesTrigger(60)
             .setLevel0StopWritesTrigger(90)
             .setWriteBufferManager(writeBuffers)
@@ -127,6 +130,15 @@ public final class RocksResources implements AutoCloseable {
         int cores = Runtime.getRuntime().availableProcessors();
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.clamp(cores / 2, 3, 8), Priority.LOW);
         Env.getDefault().incBackgroundThreadsIfNeeded(FLUSHING_THREADS, Priority.HIGH);
+    }
+
+    /// A merge that hangs keeps its thread, and one bank's can take them all. The other indexes would then cease to
+    /// take writes. So one whose merge is long overdue gets another thread.
+    static void seeToMerges(RocksDB index) throws RocksDBException {
+        if (Integer.parseInt(index.getProperty("rocksdb.num-files-at-level0")) < 2 * FILES_TO_MERGE
+                || index.getLongProperty("rocksdb.num-running-compactions") > 0) return;
+        int threads = Env.getDefault().getBackgroundThreads(Priority.LOW);
+        Env.getDefault().incBackgroundThreadsIfNeeded(Math.min(threads + 1, MOST_MERGING_THREADS), Priority.LOW);
     }
 
     FilterMemory filterMemory() {

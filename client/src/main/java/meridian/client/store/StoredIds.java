@@ -126,6 +126,7 @@ final class StoredIds implements AutoCloseable {
             writes.incrementAndGet();
             database.flush(soon);
         }
+        RocksResources.seeToMerges(database);
     }
 
     /// Completes a filter that has the first `idsBefore`, unless it is no longer `wanted`, and returns how many it has.

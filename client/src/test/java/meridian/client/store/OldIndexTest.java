@@ -1,5 +1,6 @@
 package meridian.client.store;
 
+import static java.util.Objects.requireNonNull;
 import static meridian.client.store.SampleIds.BANK;
 import static meridian.client.store.SampleIds.BATCH;
 import static meridian.client.store.SampleIds.LEDGER;
@@ -15,11 +16,15 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDBException;
 
 /// An index whose filter has outgrown the heap and is worth saving. Here both happen within 60,000 ids.
@@ -66,6 +71,36 @@ class OldIndexTest {
             fill(table, 400, 401);
             assertHoldsExactly(table, 401);
             assertTrue(lookupsOfNewIds(table) < 100);
+        }
+    }
+
+    @Test
+    void manyFiltersThatEachFitTheHeapKeepToTheAllowanceTogether() {
+        var shared = new FilterMemory((int) ALLOWANCE, () -> ALLOWANCE);
+        var filters = Stream.generate(() -> shared.take(ALLOWANCE / 2, null))
+                .limit(20)
+                .toList();
+        long words = filters.stream().mapToLong(each -> each.count).sum();
+        filters.forEach(FilterMemory.Words::close);
+        assertEquals(2 * ALLOWANCE + 16 * IdFilter.LEAST_WORDS, words);
+    }
+
+    /// To have no threads is like having them all hang in other banks' folders.
+    @Test
+    @Timeout(300)
+    void itsFilesAreMergedThoughOthersHoldEveryThreadForThat() throws Exception {
+        int threads = Env.getDefault().getBackgroundThreads(Priority.LOW);
+        try (var table = open(index)) {
+            Env.getDefault().setBackgroundThreads(0, Priority.LOW);
+            for (int batch = 0; batch < 40; batch++) {
+                table.write(List.of(SampleIds.batch(batch)));
+                table.copyTo(folder.resolve("copy"));
+                Folders.delete(folder.resolve("copy"));
+            }
+            while (requireNonNull(index.toFile().list((_, name) -> name.endsWith(".sst"))).length > 30)
+                Thread.sleep(10);
+        } finally {
+            Env.getDefault().setBackgroundThreads(threads, Priority.LOW);
         }
     }
 
