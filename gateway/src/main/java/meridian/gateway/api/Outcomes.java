@@ -42,6 +42,9 @@ final class Outcomes {
     /// What an invalid element takes from the moment that it is read.
     private static final long BYTES_OF_AN_EXPLANATION = 384;
 
+    /// An answer with more explanations takes megabytes in one piece, for which the collector would slow every bank.
+    private static final int MANY_INVALID = 2000;
+
     private final Call call;
     private final Orders orders;
     private final Answers answers;
@@ -147,7 +150,8 @@ final class Outcomes {
     private CompletionStage<Response> outcomes() {
         int status = orders.isArray() ? 200 : OutcomeJson.httpStatus(answers.get(0));
         Consumer<JsonGenerator> body = this::writeAll;
-        if (receipts.isEmpty()) return CompletableFuture.completedFuture(Response.json(status, body));
+        boolean isLong = orders.all().size() - answers.size() > MANY_INVALID;
+        if (receipts.isEmpty() && !isLong) return CompletableFuture.completedFuture(Response.json(status, body));
         // An array of receipts can be tens of megabytes, so it is written as the caller takes it.
         if (orders.isArray()) return CompletableFuture.completedFuture(Response.jsonStream(body));
         return receipts.getFirst()

@@ -3,6 +3,8 @@ package meridian.gateway.json;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.RandomAccess;
 import meridian.gateway.json.Orders.Order;
@@ -15,6 +17,7 @@ final class OrderList extends AbstractList<Order> implements RandomAccess {
 
     private final StringBuilder ids;
     private final BitSet withoutId = new BitSet(0);
+    private final Map<String, Invalid> faults = new HashMap<>();
     private int[] idEnds;
     private int[] positions;
     private @Nullable Invalid[] invalids;
@@ -38,7 +41,9 @@ final class OrderList extends AbstractList<Order> implements RandomAccess {
         else ids.append(order.id());
         idEnds[size] = ids.length();
         positions[size] = order.position();
-        invalids[size++] = order.invalid();
+        Invalid invalid = order.invalid();
+        invalids[size++] =
+                invalid == null ? null : faults.computeIfAbsent(invalid.reason() + invalid.explanation(), _ -> invalid);
         return true;
     }
 
