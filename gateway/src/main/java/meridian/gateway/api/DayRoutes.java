@@ -50,20 +50,23 @@ final class DayRoutes {
         Response make(BusinessDays days) throws IOException;
     }
 
+    private final ReportTurns turns = ReportTurns.ofThisProcess();
+
     private DayRoutes() {}
 
     static void addTo(Api api) {
+        var routes = new DayRoutes();
         var parameters = Set.of("format", "account", "date", "min_height", "own_floor", "timeout_ms");
-        api.add("GET", "/v1/days/{day}/statement", parameters, DayRoutes::statement);
-        api.add("GET", "/v1/days/{day}/positions", Call.READ_PARAMETERS, DayRoutes::positions);
+        api.add("GET", "/v1/days/{day}/statement", parameters, routes::statement);
+        api.add("GET", "/v1/days/{day}/positions", Call.READ_PARAMETERS, routes::positions);
         api.add(
                 "GET",
                 "/v1/report",
                 Set.of("format", "account", "from_height", "restarts", "min_height", "own_floor", "timeout_ms"),
-                DayRoutes::withinTheDay);
+                routes::withinTheDay);
     }
 
-    private static CompletionStage<Response> withinTheDay(Call call) {
+    private CompletionStage<Response> withinTheDay(Call call) {
         Kind kind = kindIn(call, Kind.REPORT, Kind.NOTIFICATION);
         AccountId only = accountIn(call);
         boolean isWholeDay = call.request().query("from_height") == null;
@@ -82,7 +85,7 @@ final class DayRoutes {
         });
     }
 
-    private static CompletionStage<Response> statement(Call call) {
+    private CompletionStage<Response> statement(Call call) {
         Kind kind = kindIn(call, Kind.STATEMENT);
         AccountId only = accountIn(call);
         LocalDate date = dateIn(call);
@@ -171,7 +174,7 @@ final class DayRoutes {
         });
     }
 
-    private static CompletionStage<Response> positions(Call call) {
+    private CompletionStage<Response> positions(Call call) {
         long day = call.pathNumber("day", 1, Long.MAX_VALUE);
         return run(call, days -> {
             NetPositions positions = days.netPositions(day);
@@ -208,7 +211,7 @@ final class DayRoutes {
         return new BigDecimal(minorUnits, spelling.decimals()).toPlainString();
     }
 
-    private static CompletionStage<Response> run(Call call, Report report) {
+    private CompletionStage<Response> run(Call call, Report report) {
         return call.tenant().disk().whileItWorks(() -> start(call, report), DayRoutes::discard);
     }
 
@@ -222,9 +225,8 @@ final class DayRoutes {
     }
 
     /// Makes a report on a thread of its own, which counts against the bank's share until the answer is written.
-    private static CompletableFuture<Response> start(Call call, Report report) {
+    private CompletableFuture<Response> start(Call call, Report report) {
         var patience = Duration.ofMillis(call.request().queryNumber("timeout_ms", PAGE_MILLIS, Call.MAX_MILLIS));
-        call.request().hold(BYTES_OF_A_SHORT_REPORT);
         var entries = new AtomicLong();
         BusinessDays days = call.tenant()
                 .hosted()
@@ -238,12 +240,21 @@ final class DayRoutes {
         if (!share.tryAcquire())
             throw new HttpError(429, "overloaded", "too many of this bank's reports are under way");
         return CompletableFuture.supplyAsync(
-                        () -> make(report, days),
+                        () -> makeInTurn(call, report, days),
                         Thread.ofPlatform().name("day-report").daemon()::start)
                 .whenComplete((response, _) -> {
                     if (response == null) share.release();
                 })
                 .thenApply(response -> releasingAfter(response, share));
+    }
+
+    /// One that waits for a height or a quorum must not hold a turn, nor one that waits for its turn any memory.
+    private Response makeInTurn(Call call, Report report, BusinessDays days) {
+        var _ = days.gateway().facts(days.minHeight(), days.patience()).join();
+        return turns.make(() -> {
+            call.request().hold(BYTES_OF_A_SHORT_REPORT);
+            return make(report, days);
+        });
     }
 
     private static Response make(Report report, BusinessDays days) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /// One bank that this process serves, with its metrics.
 public final class Tenant {
-    private static final int MAX_REPORTS = 4;
+    static final int MAX_REPORTS = 4;
     private static final int MAX_HOLD_SEARCHES = 32;
 
     private final String name;

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /// Lets a few calls run at once, and the others follow in the order in which they came. Waiting takes no thread.
-final class Turns {
+public final class Turns {
     private static final class Waiter {
         final CompletableFuture<Boolean> hasTurn = new CompletableFuture<>();
     }
@@ -17,12 +17,12 @@ final class Turns {
     private final SequencedSet<Waiter> waiting = new LinkedHashSet<>();
     private int free;
 
-    Turns(int atOnce) {
+    public Turns(int atOnce) {
         this.free = atOnce;
     }
 
     /// Says whether a turn came in time. If so, it must be [given back][#giveBack].
-    synchronized CompletableFuture<Boolean> take(Duration patience) {
+    public synchronized CompletableFuture<Boolean> take(Duration patience) {
         if (free > 0) {
             free--;
             return CompletableFuture.completedFuture(true);
@@ -34,7 +34,7 @@ final class Turns {
                 .whenComplete((_, _) -> forget(waiter));
     }
 
-    void giveBack() {
+    public void giveBack() {
         var next = nextOrFree();
         while (next != null && !next.hasTurn.complete(true)) next = nextOrFree();
     }
