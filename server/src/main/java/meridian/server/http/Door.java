@@ -1,5 +1,7 @@
 package meridian.server.http;
 
+import meridian.protocol.flow.Flood;
+import meridian.protocol.flow.Neighbours;
 import org.jspecify.annotations.Nullable;
 
 /// Refuses one party's writes by their heads while earlier ones wait too long, or while it [floods][Flood], so that a
@@ -37,7 +39,7 @@ final class Door {
 
         /// See [Flood#admit].
         long nanosToWait(long now) {
-            long nanos = isHeld ? flood.admit(bytes, now) : 0;
+            long nanos = isHeld ? admit(bytes, now) : 0;
             isHeld = nanos > 0;
             return nanos;
         }
@@ -95,9 +97,16 @@ final class Door {
         if (joinsTheUnanswered) flood.offered(bytes, now);
         if ((joinsTheUnanswered && refusesWrites(now)) || unread.refuses(now))
             throw Exchange.overloaded("earlier writes are more than can be served soon");
-        var pass = new Pass(write, bytes, joinsTheUnanswered && flood.admit(bytes, now) > 0, now);
+        var pass = new Pass(write, bytes, joinsTheUnanswered && admit(bytes, now) > 0, now);
         pass.isChunked = announcedBytes == CHUNKED;
         return pass;
+    }
+
+    private long admit(long bytes, long now) {
+        long nanos = flood.admit(bytes, now);
+        if (nanos > 0 && flood.isCertain(now))
+            throw Exchange.overloaded("writes come faster than they could ever be served");
+        return nanos;
     }
 
     private static boolean joinsTheUnanswered(Work write) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import meridian.protocol.flow.Budget;
+import meridian.protocol.flow.Neighbours;
 import meridian.protocol.flow.TokenBucket;
 
 /// Whoever is charged for a request, with its share of the server.

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.protocol.flow.Neighbours;
 import org.jspecify.annotations.Nullable;
 
 /// Divides a server among its parties, so that each can use up only its own share.
@@ -17,8 +18,8 @@ final class Shares {
     private static final System.Logger LOG = System.getLogger(Shares.class.getName());
     private static final int MIN_LOBBY = 256;
 
-    /// About 400,000 transfers. A party that has the server to itself is not paced.
-    static final long PARTY_BYTES_PER_SECOND = 48 << 20;
+    /// A party that has the server to itself is not paced.
+    private static final long PARTY_BYTES_PER_SECOND = Neighbours.MOST_BYTES_PER_SECOND;
 
     /// Of each socket thread, so that the others' requests always find it soon.
     private static final long PARTY_NANOS_PER_SECOND = 500_000_000;
@@ -55,7 +56,7 @@ final class Shares {
         long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
         var readersConnections = new AtomicLong(commonConnections.get() / 2);
         var readersBytes = new AtomicLong(limits.commonBytes());
-        var neighbours = new Neighbours(System.nanoTime());
+        var neighbours = new Neighbours();
         var workload = new Workload(Runtime.getRuntime().availableProcessors(), System.nanoTime());
         var nothing = new AtomicLong();
         for (String name : names) {

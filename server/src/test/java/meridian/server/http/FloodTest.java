@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.DoubleUnaryOperator;
+import meridian.protocol.flow.Neighbours;
 import org.junit.jupiter.api.Test;
 
 /// Two parties' doors on a clock of the test's own.
@@ -15,7 +16,7 @@ class FloodTest {
     private static final int ARRAY_BYTES = 100_000;
     private static final double LEAST_ARRAYS = (double) Neighbours.LEAST_BYTES_PER_SECOND / ARRAY_BYTES;
 
-    private final Neighbours neighbours = new Neighbours(0);
+    private final Neighbours neighbours = new Neighbours();
     private final Door quiet = new Door(neighbours, 0);
     private final Door loud = new Door(neighbours, 0);
     private final Random random = new Random(1);
@@ -55,7 +56,7 @@ class FloodTest {
     @Test
     void aNeighbourThatHasCeasedToPayIsNotGivenWayTo() {
         run(2000, 0, quiet);
-        var elsewhere = new Door(new Neighbours(0), 0);
+        var elsewhere = new Door(new Neighbours(), 0);
         run(6000, 1000, elsewhere);
         run(1000, 1000, elsewhere);
         assertEquals(1000, served);

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.flow.Budget;
+import meridian.protocol.flow.Neighbours;
 import meridian.server.http.Routes.Handler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,7 +41,7 @@ class PaceTest {
             Long.MAX_VALUE,
             Long.MAX_VALUE,
             work::add,
-            new Neighbours(0));
+            new Neighbours());
     private int handled;
 
     @Test

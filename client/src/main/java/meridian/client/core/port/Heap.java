@@ -1,6 +1,7 @@
 package meridian.client.core.port;
 
 import meridian.protocol.flow.Budget;
+import meridian.protocol.flow.Neighbours;
 
 /// A gateway's shares of its process's heap.
 ///
@@ -15,7 +16,9 @@ public record Heap(Budgets process, Budget.Share queue, Budget.Share cache, Budg
     /// @param work for requests. It also counts `queues`
     /// @param queues for what goes on after its caller has left
     /// @param letters for what other banks have sent. It is apart, since open offers wait for room there
-    public record Budgets(Budget work, Budget queues, Budget caches, Budget pages, Budget letters) {
+    /// @param neighbours gives the pace that the others can bear of one that floods
+    public record Budgets(
+            Budget work, Budget queues, Budget caches, Budget pages, Budget letters, Neighbours neighbours) {
         public static Budgets of(long heapBytes) {
             var work = new Budget(heapBytes / 4);
             return new Budgets(
@@ -23,7 +26,8 @@ public record Heap(Budgets process, Budget.Share queue, Budget.Share cache, Budg
                     work.downstream(),
                     new Budget(heapBytes / 16),
                     new Budget(heapBytes / 16),
-                    new Budget(heapBytes / 8));
+                    new Budget(heapBytes / 8),
+                    new Neighbours());
         }
     }
 

@@ -46,6 +46,9 @@ public final class Inbox {
             return false;
         }
 
+        /// Called first, on the caller's thread.
+        default void offered() {}
+
         void run();
 
         /// Set if nothing else would answer it at a stop, once it has run.
@@ -83,6 +86,7 @@ public final class Inbox {
     }
 
     public void offer(Call call) {
+        call.offered();
         if (call.isQuery() ? queryCount.get() >= MAX_QUERIES : weight.get() > maxWeight) {
             call.turnAway(Reasons.OVERLOADED);
             return;

@@ -21,6 +21,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.flow.Flood;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.port.Loop;
@@ -54,12 +55,16 @@ public final class Outbox {
     private static final int LEAST_WINDOW_DIVISOR = 10;
 
     private static final int LARGE_BATCH_BYTES = 16 << 10;
+    /// While it is held as a [Flood], since other banks' payments wait behind a whole batch.
+    private static final int HELD_BATCH_OPERATIONS = 1000;
+
     private static final long SIGN_AGAIN_NANOS = 50_000_000;
 
     private final Environment environment;
     private final ClientSettings settings;
     private final Loop loop;
     private final Inbox inbox;
+    private final Flood flood;
     private final Nodes nodes;
     private final Signer signer;
     private final SigningDomain domain;
@@ -77,6 +82,7 @@ public final class Outbox {
     private long nextSigningNanos;
     private boolean flushPlanned;
     private boolean hasJustRested;
+    private boolean isHeld;
     private boolean signing;
     private boolean abandoned;
     private long progressNanos;
@@ -92,6 +98,7 @@ public final class Outbox {
         this.settings = environment.settings();
         this.loop = environment.loop();
         this.inbox = inbox;
+        flood = new Flood(environment.heap().process().neighbours().join(loop.nanoTime()), loop.nanoTime());
         this.nodes = nodes;
         this.signer = signer;
         domain = environment.genesis().domain(environment.scheme());
@@ -101,6 +108,11 @@ public final class Outbox {
         nextSigningNanos = loop.nanoTime();
         begunNanos = landingSinceNanos = resentNanos = loop.nanoTime();
         landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
+    }
+
+    /// Safe on any thread.
+    void offered(Submission submission) {
+        flood.offered(Flood.BYTES_OF_AN_OPERATION * submission.size(), submission.calledNanos());
     }
 
     OpenIds ids() {
@@ -193,7 +205,8 @@ public final class Outbox {
         Parcel last = queued.peekLast();
         boolean fits = last != null
                 && last.count() + count <= settings.maxBatchOperations()
-                && last.sizeBytes() + bytes <= Limits.BATCH_BYTES;
+                && last.sizeBytes() + bytes <= Limits.BATCH_BYTES
+                && (last.count() + count <= HELD_BATCH_OPERATIONS || !isHeld);
         if (fits) return;
         queued.add(new Parcel(bytes, loop.nanoTime()));
     }
@@ -211,12 +224,18 @@ public final class Outbox {
     /// even if they are full, so that they share packets.
     public void flush() {
         awaitNeighbours();
+        isHeld = flood.isHeld(loop.nanoTime());
         long waitNanos = nextSigningNanos - loop.nanoTime();
         boolean due = !flushPlanned && waitNanos <= 0;
         for (Parcel next = queued.peek(); next != null && !signing && fitsWindow(next); next = queued.peek()) {
             boolean full = queued.size() > 1 || next.count() >= settings.maxBatchOperations();
             if (!due && !(full && next.sizeBytes() >= LARGE_BATCH_BYTES)) {
                 planFlush(waitNanos);
+                return;
+            }
+            long heldNanos = flood.admit(Flood.BYTES_OF_AN_OPERATION * next.count(), loop.nanoTime());
+            if (heldNanos > 0) {
+                planFlush(heldNanos);
                 return;
             }
             queued.remove();
@@ -246,6 +265,11 @@ public final class Outbox {
         inFlightBytes -= parcel.batch().sizeBytes();
         inFlightOperations -= parcel.batch().count();
         limit.certified(parcel.batch().count(), loop.nanoTime() - parcel.begunNanos(), loop.nanoTime());
+        if (parcel.batch().count() > 0)
+            flood.answered(
+                    Flood.BYTES_OF_AN_OPERATION * parcel.batch().count(),
+                    loop.nanoTime() - parcel.begunNanos(),
+                    loop.nanoTime());
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;
         if (sinceLastNanos >= SHED_AFTER_NANOS) landingSinceNanos = landedNanos;

@@ -13,6 +13,11 @@ public record Write(Writes writes, Submission submission) implements Inbox.Call 
     }
 
     @Override
+    public void offered() {
+        writes.offered(submission);
+    }
+
+    @Override
     public void run() {
         writes.submit(submission);
     }

@@ -78,6 +78,11 @@ public final class Writes {
         return callers;
     }
 
+    /// Safe on any thread, where it may still meet the outbox of the last life.
+    void offered(Submission submission) {
+        tenure.outbox().offered(submission);
+    }
+
     /// Takes a caller's operations. They are signed at the next [Outbox#flush].
     public void submit(Submission submission) {
         if (submission.isOutdated()) {

@@ -1,13 +1,14 @@
-package meridian.server.http;
+package meridian.protocol.flow;
 
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
-/// Finds the pace at which a [Flood] hardly slows a server's other parties. It goes by their small writes, whose waits
+/// Finds the pace at which a [Flood] hardly slows a process's other parties. It goes by their small writes, whose waits
 /// are not of their own making, or by the large ones of a party that has no others. Any thread may call it.
-final class Neighbours {
+public final class Neighbours {
     /// About 40,000 transfers. Each flood starts here, since a pace that is too high shows only after the harm.
-    static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+    public static final long LEAST_BYTES_PER_SECOND = 4 << 20;
+    /// About 400,000 transfers.
+    public static final long MOST_BYTES_PER_SECOND = 48 << 20;
 
     static final long SMALL_BYTES = 16 << 10;
 
@@ -33,7 +34,7 @@ final class Neighbours {
     private static final long AFTERMATH_NANOS = 200_000_000;
 
     /// One party's. Its calls must not overlap.
-    final class Place {
+    public final class Place {
         private volatile long answeredNanos;
         private final Usual small = new Usual();
         private final Usual large = new Usual();
@@ -45,6 +46,7 @@ final class Neighbours {
 
         void answered(long bytes, long waitedNanos, long now) {
             answeredNanos = now;
+            if (!equals(latest)) paid(this);
             if (bytes <= SMALL_BYTES) smallNanos = now;
             else if (now - smallNanos < PRESENCE_NANOS) return;
             (bytes <= SMALL_BYTES ? small : large).judge(waitedNanos, now);
@@ -64,8 +66,8 @@ final class Neighbours {
 
         /// For a party that floods: whether another is paying.
         boolean mustGiveWay(long now) {
-            boolean must = places.stream()
-                    .anyMatch(other -> !other.equals(this) && now - other.answeredNanos < PRESENCE_NANOS);
+            Place other = latestBut(this);
+            boolean must = other != null && now - other.answeredNanos < PRESENCE_NANOS;
             if (must) flooded(now);
             return must;
         }
@@ -75,23 +77,30 @@ final class Neighbours {
         }
     }
 
-    private final List<Place> places = new CopyOnWriteArrayList<>();
+    private volatile @Nullable Place latest;
     private volatile long bytesPerSecond = LEAST_BYTES_PER_SECOND;
     private volatile long floodedNanos;
 
     // Guarded by this.
+    private @Nullable Place beforeLatest;
+    private boolean hasClock;
     private long roundNanos;
     private int writes;
     private int lateWrites;
 
-    Neighbours(long now) {
-        floodedNanos = now - AFTERMATH_NANOS;
+    public synchronized Place join(long now) {
+        if (!hasClock) floodedNanos = now - AFTERMATH_NANOS;
+        hasClock = true;
+        return new Place(now);
     }
 
-    Place join(long now) {
-        var place = new Place(now);
-        places.add(place);
-        return place;
+    private synchronized void paid(Place place) {
+        beforeLatest = latestBut(place);
+        latest = place;
+    }
+
+    private synchronized @Nullable Place latestBut(Place place) {
+        return place.equals(latest) ? beforeLatest : latest;
     }
 
     private synchronized void flooded(long now) {
@@ -105,11 +114,11 @@ final class Neighbours {
         boolean isFew = writes < ROUND_WRITES;
         if (now - roundNanos < (isFew ? LONG_ROUND_NANOS : ROUND_NANOS)) return;
         double step = lateWrites > LATE_BESIDE_A_FLOOD * writes ? SLOWER : FASTER;
-        beginRound((long) (bytesPerSecond * Math.pow(step, isFew ? STEPS_OF_A_LONG_ROUND : 1)), now);
+        beginRound((long) (bytesPerSecond * StrictMath.pow(step, isFew ? STEPS_OF_A_LONG_ROUND : 1)), now);
     }
 
     private void beginRound(long pace, long now) {
-        bytesPerSecond = Math.clamp(pace, LEAST_BYTES_PER_SECOND, Shares.PARTY_BYTES_PER_SECOND);
+        bytesPerSecond = Math.clamp(pace, LEAST_BYTES_PER_SECOND, MOST_BYTES_PER_SECOND);
         roundNanos = now;
         writes = lateWrites = 0;
     }
