@@ -77,12 +77,14 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
             Stored paid = stored.get(holder);
             if (paid == null || !hasPaidAsMuch(paid, sent)) {
                 // A pointer keeps a name though its transfer has not paid, and so hides any later one that has.
-                boolean mayHideOne = !holder.equals(kin.id())
+                boolean mayHideOne = !kin.needsItsDebtor()
+                        && !holder.equals(kin.id())
                         && SealNames.isOfAName(kin.id())
                         && ownIdsOf(sent).noneMatch(holder::equals);
                 if (mayHideOne) answers.add(held(own, sent));
                 continue;
             }
+            if (kin.needsItsDebtor() && !hasItsDebtor(paid, sent)) continue;
             if (paid.timeMs() < kin.sinceMs() || !weighed.add(paid.id())) continue;
             answers.add(besideKin(
                     own,

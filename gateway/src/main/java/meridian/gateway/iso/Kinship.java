@@ -18,6 +18,7 @@ import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.SealNames;
+import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /// The rule for copies: **two transactions of one amount are one payment if they agree in the best name that both
@@ -40,11 +41,19 @@ final class Kinship {
     /// Likewise for the one of the [Crowds] that has a message's name.
     private static final String CROWD = "\n\ncrowd";
 
+    /// Each costs a look-up for every day that a copy may have.
+    private static final int MOST_AGENTS_TRIED = 16;
+
     /// An id under which the bank may have paid this payment.
     ///
     /// @param isSure whether what has paid there is this payment beyond doubt, since both have the same best name
     /// @param sinceMs what was paid earlier is another payment
-    record Kin(UUID id, boolean isSure, long sinceMs) {
+    /// @param needsItsDebtor whether what another account has paid is another payment
+    record Kin(UUID id, boolean isSure, long sinceMs, boolean needsItsDebtor) {
+        Kin(UUID id, boolean isSure, long sinceMs) {
+            this(id, isSure, sinceMs, false);
+        }
+
         Kin(UUID id, boolean isSure) {
             this(id, isSure, Long.MIN_VALUE);
         }
@@ -187,6 +196,7 @@ final class Kinship {
         if (!payers.hasHadShortSeals()) return all;
         if (identity.isReturn()) all.add(new Kin(Ids.ofReturn(identity.endToEndId(), "", identity.messageId()), false));
         else addLesserIds(all);
+        if (!identity.isReturn() && mayBePaidBy(payers.view().fourth())) addTradedIds(all);
         return all;
     }
 
@@ -198,12 +208,13 @@ final class Kinship {
         Naming own = Naming.of(identity);
         var all = new ArrayList<Kin>();
         long sinceMs = identity.earliestPaymentMs();
-        // With a TxId and its agent it is written as any new payment is, so only its stamp can show that it is old.
-        long ifOldMs = own.hasTxId && agentKind != null && !identity.isFlagged()
+        // With a TxId and a listed agent it is found by name as a rule, so only its stamp can show that it is old.
+        long ifOldMs = own.hasTxId && payers.agentsBeside(identity, MOST_AGENTS_TRIED) != null && !identity.isFlagged()
                 ? age.hasStamp() ? Math.max(sinceMs, age.earliestMs()) : Long.MAX_VALUE
                 : sinceMs;
         if (!own.hasUetr) {
             all.addAll(byName());
+            addByOtherAgents(all, (agent, day) -> idOf(byTxId().name(Naming.BOTH, agent, day)));
             addLookalike(all, Origin.UETR, sinceMs);
             addLookalike(all, Origin.UETR_AND_TX_ID, ifOldMs);
         }
@@ -273,6 +284,29 @@ final class Kinship {
             if (isInACrowd()) continue;
             for (UUID id : identity.tidyIdsWith(instructionId, ""))
                 all.add(new Kin(id, own == Naming.NEITHER, sinceMs));
+        }
+    }
+
+    /// An earlier release left only a hash of a text that this copy may have traded for another. So the texts are tried
+    /// that are still known: the other identifiers of its agent, and its own as the `InstrId`.
+    private void addTradedIds(List<Kin> all) {
+        addByOtherAgents(all, byTxId().withQualifierAndDay);
+        if (!Naming.of(identity).hasTxId || !identity.instructionId().isEmpty() || isInACrowd()) return;
+        Stream.of(identity.transactionId(), identity.endToEndId(), identity.messageId())
+                .filter(text -> !text.isEmpty())
+                .flatMap(text -> identity.tidyIdsWith(text, "").stream())
+                .forEach(id -> all.add(new Kin(id, false, identity.earliestPaymentMs())));
+    }
+
+    private void addByOtherAgents(List<Kin> all, BiFunction<String, String, UUID> withAgentAndDay) {
+        List<Agent> listed = Naming.of(identity).hasTxId ? payers.agentsBeside(identity, MOST_AGENTS_TRIED) : null;
+        Roster founders = payers.genesis().roster();
+        for (Agent agent : listed == null ? List.<Agent>of() : listed) {
+            var other = new Identity(null, "", 1, agent, agent, "", "", false);
+            if (other.agentKind(founders) == agentKind) continue;
+            String name = other.agentNames(founders).getFirst();
+            for (String day : identity.daysOfCopies())
+                all.add(new Kin(withAgentAndDay.apply(name, day), false, Long.MIN_VALUE, true));
         }
     }
 

@@ -4,11 +4,13 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /// Finds the one bank that may pay or reject a transaction, by the ledger's register of agents.
 ///
@@ -51,13 +53,33 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
     /// Negative if there is none. An `InstgAgt` that names no bank is not passed over, since its first entry could
     /// then take the transaction from the bank that has paid it.
     int bankOf(Identity identity) {
-        LocalDate day = identity.day();
-        List<String> names = keysOf(identity.payerAgent()).stream()
+        return bankOf(identity.payerAgent(), identity.day());
+    }
+
+    private int bankOf(Agent agent, LocalDate day) {
+        List<String> names = keysOf(agent).stream()
                 .map(key -> view.register().bankOn(key, day))
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
         return names.size() == 1 ? indexOf(names.getFirst()) : NONE;
+    }
+
+    /// Every identifier that the register has for the bank of this transaction's debtor's agent. Null if it lacks
+    /// that agent, or has more than so many.
+    @Nullable
+    List<Agent> agentsBeside(Identity identity, int most) {
+        int bank = bankOf(identity.debtorAgent(), identity.day());
+        if (bank < 0 || bank != bankOf(identity)) return null;
+        String name = roster.nameOfBank(bank);
+        List<Agent> all = view.register().entries().stream()
+                .filter(entry -> name.equals(entry.bank()))
+                .map(AgentEntry::key)
+                .map(key -> key.kind() == AgentKey.Kind.BIC ? new Agent(key.id(), "", "") : new Agent("", key.id(), ""))
+                .distinct()
+                .limit(most + 1L)
+                .toList();
+        return all.size() > most ? null : all;
     }
 
     boolean isDue(Identity identity) {

@@ -15,11 +15,16 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.client.core.Gateway;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
+import meridian.protocol.act.Change;
+import meridian.protocol.agent.AgentEntry;
+import meridian.protocol.agent.AgentKey;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -168,6 +173,23 @@ class CopiesTest {
         new Run(3).copiesOfTheFourthRelease();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIsOneThatHasTradedAnIdentifierAndIsStampedAnewButAnotherPaymentIs(boolean hasGainedAUetr) {
+        new Run(3).tradedCopiesOfTheFourthRelease(hasGainedAUetr);
+    }
+
+    /// Its transfers and the cancels that hold their names are too many for one submission.
+    @Test
+    void theLargestRequestLeavesEveryNameBeforeTheSwitch() {
+        new Run(3).largestRequest();
+    }
+
+    @Test
+    void aSealHasRoomForTheLastOfItsNames() {
+        new Run(4).mostNames();
+    }
+
     /// Release 4.0.0 could not read its block.
     @ParameterizedTest
     @CsvSource({"3, 0", "4, 1"})
@@ -281,8 +303,8 @@ class CopiesTest {
             assertEquals(retries.size(), payeesBalance() - before);
         }
 
-        /// One that has a `TxId` and an agent is written as any new payment is. It is found if it has lost nothing but
-        /// its UETR, or else if it has no UETR and keeps its stamp.
+        /// No register has its agent. So one that has lost a text of its original's id, and gained a UETR and a
+        /// `TxId`, has nothing left by which to be found.
         void copiesOfTheFourthRelease() {
             long paid = 0;
             for (int number = 1; number <= PAIRS / 2; ) {
@@ -294,12 +316,74 @@ class CopiesTest {
                 boolean looksNew = copy.hasTxId() && copy.agent.identifies() && !hasLostNothing;
                 if (looksNew && copy.hasUetr && !first.hasUetr) continue;
                 var names = new Names(new UUID(7, number), "T_" + number, "SPARDEFF", "M_" + number, "I_1", 0, number);
-                Instant stamp = now();
                 payAsTheFourthReleaseDid(first, names);
                 paid += number++;
-                String report = send(xml(List.of(new Written(copy, names)), looksNew ? stamp : now().plusSeconds(1)));
+                String report = send(xml(List.of(new Written(copy, names)), now().plusSeconds(1)));
                 assertEquals(paid, payeesBalance() - before, first + " then " + copy + ": " + report);
             }
+        }
+
+        void tradedCopiesOfTheFourthRelease(boolean hasGainedAUetr) {
+            var entries = Stream.of(AgentKey.bic("SPARDEFF"), AgentKey.bic("SPARDEFF500"), AgentKey.member("7SPARDEFF"))
+                    .map(key -> new AgentEntry(
+                            key, AgentEntry.EARLIEST, consortium.bank(0).toString()))
+                    .toList();
+            Plots.enact(
+                    consortium,
+                    consortium.node("core-1"),
+                    new Change.RegisterAgents(entries),
+                    consortium.roster().banks());
+            consortium.runFor(ofSeconds(2));
+            var pairs = new ArrayList<List<Form>>();
+            var spellings = List.of(Spelling.BIC, Spelling.BRANCH, Spelling.MEMBER_ID);
+            for (Spelling later : spellings) {
+                Form copy = plain(hasGainedAUetr, Field.GIVEN, Field.ABSENT, later);
+                pairs.add(List.of(plain(false, Field.ABSENT, Field.GIVEN, later), copy));
+                for (Spelling first : spellings) {
+                    if (first == later) continue;
+                    pairs.add(List.of(plain(false, Field.GIVEN, Field.ABSENT, first), copy));
+                    if (!hasGainedAUetr) pairs.add(List.of(plain(true, Field.GIVEN, Field.ABSENT, first), copy));
+                }
+            }
+            int cents = 0;
+            for (List<Form> pair : pairs) {
+                String name = "T_" + ++cents;
+                var names = new Names(new UUID(7, cents), name, "SPARDEFF", "M_" + cents, name, 0, cents);
+                payAsTheFourthReleaseDid(pair.getFirst(), names);
+                consortium.runFor(ofSeconds(1));
+                assertTrue(send(xml(pair.getLast(), names)).contains("possible_duplicate"), pair.toString());
+                var other = new Names(new UUID(8, cents), "U_" + cents, "SPARDEFF", "N_" + cents, "", 0, cents);
+                assertTrue(send(xml(pair.getLast(), other)).contains("ACSC"), pair.toString());
+            }
+        }
+
+        private static Form plain(boolean hasUetr, Field txId, Field instrId, Spelling agent) {
+            return new Form(hasUetr, txId, instrId, agent, true, false, false, " ", "08");
+        }
+
+        void largestRequest() {
+            var most =
+                    new Form(true, Field.GIVEN, Field.GIVEN, Spelling.BIC_AND_MEMBER_ID, false, true, false, " ", "08");
+            List<Written> all = IntStream.range(0, Gateway.MAX_SUBMISSION / 8)
+                    .mapToObj(i ->
+                            new Written(most, new Names(new UUID(7, i), "T_" + i, "SPARDEFF", "M", "I_" + i, 0, 1)))
+                    .toList();
+            var _ = send(xml(all, now()));
+            assertEquals(all.size(), payeesBalance() - before);
+            for (Written each : List.of(all.getFirst(), all.getLast())) {
+                var _ = send(xml(plain(false, Field.ABSENT, Field.GIVEN, Spelling.BIC), each.names));
+            }
+            assertEquals(all.size(), payeesBalance() - before);
+        }
+
+        /// The last is its message's, with a mark for its missing date.
+        void mostNames() {
+            var most = new Form(
+                    true, Field.GIVEN, Field.GIVEN, Spelling.BIC_AND_MEMBER_ID, false, false, false, " ", "08");
+            assertTrue(send(xml(most, names(1))).contains("ACSC"));
+            var dayBefore = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "I_1", 1, 1);
+            var _ = send(xml(plain(false, Field.ABSENT, Field.GIVEN, Spelling.BIC), dayBefore));
+            assertEquals(1, payeesBalance() - before);
         }
 
         /// Its seal had a name only for a `TxId` beside a UETR.
