@@ -39,7 +39,7 @@ final class MessageReader {
 
     /// The parts of a header that speak of its transactions. The rest speaks of the message, and may change in a
     /// resend.
-    private static final Set<String> SHARED_TERMS = Set.of("SttlmInf", "PmtTpInf", "InstgAgt", "InstdAgt");
+    static final Set<String> SHARED_TERMS = Set.of("SttlmInf", "PmtTpInf", "InstgAgt", "InstdAgt");
 
     private static final int DATE_LENGTH = "2027-01-06".length();
 

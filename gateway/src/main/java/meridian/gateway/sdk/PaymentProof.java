@@ -47,7 +47,10 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
     static ObjectNode file(String message, String salt, JsonNode receipt) {
         return Json.object()
                 .put("format", FORMAT)
-                .put("message", message)
+                .put(
+                        "message",
+                        ProvenMessage.provable(
+                                message, receipt.path("status").asString("").equals("applied")))
                 .put("salt", salt)
                 .set("receipt", receipt);
     }

@@ -11,8 +11,8 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import meridian.client.Reasons;
 import meridian.gateway.exchange.SignedVerdict;
+import meridian.gateway.iso.Additions;
 import meridian.gateway.iso.Directory;
-import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs008;
@@ -44,25 +44,22 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param returned null unless it is a pacs.004
 /// @param hasOthers whether its document has further messages, which no gateway has handled
-/// @param hasUnsealedParts whether its message has elements that no gateway reads, or hides another transaction
+/// @param hasSupplement whether its message has `SplmtryData` beside the transaction
 record ProvenMessage(
-        Payment payment,
-        @Nullable Return returned,
-        boolean hasOthers,
-        boolean hasUnsealedParts,
-        Translator translator) {
+        Payment payment, @Nullable Return returned, boolean hasOthers, boolean hasSupplement, Translator translator) {
     /// It speaks of bytes that the text no longer has.
     private static final Pattern DECLARATION = Pattern.compile("^\uFEFF?<\\?xml\\s[^>]*\\?>");
 
     static ProvenMessage read(String message, Directory directory, Genesis genesis) {
         var translator = new Translator(directory, Payers.of(genesis), Route.INSTANT_LIMIT, Long.MAX_VALUE);
         try {
-            Posted posted = Pacs008.readAndKeep(
-                    DECLARATION.matcher(message).replaceFirst("").getBytes(UTF_8), null, Short.MAX_VALUE);
+            Posted posted = parse(message);
             require(PaymentProof.movesMoney(posted), "its message moves no money");
             Posted recast = posted.recast();
             List<Payment> payments = translator.translate(recast.document().messages());
             require(payments.size() == 1, "its message must have one transaction");
+            String added = new Additions(message, recast).first().orElse("");
+            require(added.isEmpty(), "its message has " + added + ", which no seal covers; remove that");
             Return returned = posted.kind() == Kind.RETURN
                     ? Return.allIn(recast, genesis.roster()).getFirst()
                     : null;
@@ -70,18 +67,24 @@ record ProvenMessage(
                     payments.getFirst(),
                     returned,
                     !recast.document().unhandled().isEmpty(),
-                    hasUnsealedParts(message, recast.payments().getFirst(), posted.kind()),
+                    !recast.payments().getFirst().at("SplmtryData").isEmpty(),
                     translator);
         } catch (Invalid refusal) {
             throw new MalformedException("its message cannot be read: " + refusal.explanation());
         }
     }
 
-    private static boolean hasUnsealedParts(String text, Element message, Kind kind) {
-        var read = List.of("GrpHdr", "OrgnlGrpInf", kind.transaction());
-        var start = Pattern.compile("<([^<>:/\\s]+:)?" + kind.transaction() + "[\\s>]");
-        return message.children().stream().anyMatch(part -> !read.contains(part.name()))
-                || start.matcher(text).results().count() > 1;
+    private static Posted parse(String message) {
+        return Pacs008.readAndKeep(
+                DECLARATION.matcher(message).replaceFirst("").getBytes(UTF_8), null, Short.MAX_VALUE);
+    }
+
+    /// A message that a gateway has passed on, less anything for which its proof would be refused.
+    static String provable(String message, boolean isPaid) {
+        Posted recast = parse(message).recast();
+        var additions = new Additions(message, recast);
+        boolean hasFalseTotals = isPaid && !recast.soleTransfer().totalsAgree();
+        return hasFalseTotals || additions.first().isPresent() ? additions.removed() : message;
     }
 
     long amount() {
@@ -183,8 +186,9 @@ record ProvenMessage(
                                 paid,
                                 translator.payers().genesis())
                         .ifPresent(lines::add);
-            if (!payment.message().totalsAgree())
-                lines.add("the header's totals are not what was paid, and the seal does not cover them");
+            require(
+                    payment.message().totalsAgree(),
+                    "the header's totals are not what was paid, and no seal covers them; remove them");
             if (returned != null)
                 lines.add("the file does not show that " + credited
                         + " made the payment that is returned; check that it did");
@@ -201,7 +205,7 @@ record ProvenMessage(
                         "this is no pacs.008, so the verdict is the gateway's own, and the bank's system was not asked");
         }
         if (hasOthers) lines.add("the file proves nothing of the document's other messages");
-        if (hasUnsealedParts) lines.add("the file proves nothing of the elements that stand beside the transaction");
+        if (hasSupplement) lines.add("the file proves nothing of the SplmtryData beside the transaction");
         return lines;
     }
 

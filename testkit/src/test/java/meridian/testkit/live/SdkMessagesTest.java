@@ -204,18 +204,30 @@ class SdkMessagesTest {
     }
 
     @Test
-    void aProofSaysWhatWasAddedToItsMessageOutsideTheSeal() throws Exception {
-        JsonNode proof = payee.proof(offerAndPayByHand("10.00", seal -> seal)).orElseThrow();
-        var caveats = Map.of(
-                "<CtrlSum>99999</CtrlSum></GrpHdr>", "totals are not what was paid",
-                "</GrpHdr><RmtInf>Invoice 99</RmtInf>", "beside the transaction",
-                "<Txs><CdtTrfTxInf></CdtTrfTxInf></Txs></GrpHdr>", "beside the transaction");
-        for (var each : caveats.entrySet()) {
-            String doctored = Json.text(proof, "message").replace("</GrpHdr>", each.getKey());
-            String statement = verify(((ObjectNode) proof.deepCopy()).put("message", doctored))
-                    .statement();
-            assertTrue(statement.contains(each.getValue()), statement);
-            assertFalse(verify(proof).statement().contains(each.getValue()));
+    void aProofIsRefusedIfItsMessageHasGainedWhatTheSealDoesNotCover() throws Exception {
+        JsonNode proof = settle("10.00", "").ofPayee;
+        String message = Json.text(proof, "message");
+        String hidden = "<Txs><CdtTrfTxInf></CdtTrfTxInf></Txs>";
+        var causes = Map.of(
+                "<CtrlSum>99999</CtrlSum></GrpHdr>",
+                "totals",
+                "</GrpHdr><RmtInf>Invoice 99</RmtInf>",
+                "RmtInf beside its transaction",
+                hidden + "</GrpHdr>",
+                "a second CdtTrfTxInf",
+                "</GrpHdr><SplmtryData>" + hidden + "</SplmtryData>",
+                "a second CdtTrfTxInf");
+        causes.forEach((added, cause) ->
+                assertFails(proof, cause, json -> json.put("message", message.replace("</GrpHdr>", added))));
+    }
+
+    @Test
+    void aPayerCannotSpoilEitherProofByWhatItAddsOutsideTheSeal() throws Exception {
+        String hidden = "<Txs><CdtTrfTxInf></CdtTrfTxInf></Txs>";
+        Settled settled = settle("1.00", "", xml -> xml.replace("</GrpHdr>", hidden + "</GrpHdr><Note>99</Note>"));
+        for (JsonNode proof : List.of(settled.ofPayer, settled.ofPayee)) {
+            assertTrue(verify(proof).statement().startsWith("ACSC"));
+            assertFalse(Json.text(proof, "message").contains("Note"));
         }
     }
 
@@ -445,8 +457,12 @@ class SdkMessagesTest {
 
     /// @param code empty to accept
     private static Settled settle(String amount, String code) throws Exception {
+        return settle(amount, code, UnaryOperator.identity());
+    }
+
+    private static Settled settle(String amount, String code, UnaryOperator<String> edit) throws Exception {
         UUID id = UUID.randomUUID();
-        byte[] xml = payment(id, "B02-1", amount);
+        byte[] xml = edit.apply(new String(payment(id, "B02-1", amount), UTF_8)).getBytes(UTF_8);
         Future<Sent> sent = begin(() -> payer.send(xml, PATIENCE));
         InboxMessage offer =
                 await(payee, each -> each.isOffer() && each.id().orElseThrow().equals(id));

@@ -1,42 +1,63 @@
 package meridian.testkit.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static meridian.testkit.scenario.Correspondents.offerOf;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.sdk.PaymentProof;
 import meridian.protocol.act.Change;
+import meridian.protocol.json.Json;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.proof.Verifier;
+import meridian.protocol.wire.MalformedException;
 import meridian.testkit.simulation.Consortium;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /// What a ref binds, on a ledger that switches to version 4 of the rules.
 class RefsTest {
-    private final Correspondents banks = new Correspondents(3);
-    private final Consortium consortium = banks.consortium;
+    private Correspondents banks = new Correspondents(3);
+    private Consortium consortium = banks.consortium;
 
     private void switchRules() {
-        var change = new Change.SwitchRules(4, consortium.height() + 10);
+        switchTo(4);
+    }
+
+    private void switchTo(int rules) {
+        long epoch = consortium.committee().epoch();
+        var change = new Change.SwitchRules(rules, consortium.height() + 10);
         Plots.enact(
                 consortium,
                 consortium.node("core-1"),
                 change,
                 consortium.roster().banks());
-        consortium.await("the switch", () -> banks.payee.core().agents().fourth() != null);
+        consortium.await("the switch", () -> consortium.committee().epoch() > epoch);
         consortium.runFor(ofSeconds(1));
     }
 
@@ -63,6 +84,69 @@ class RefsTest {
         return consortium.checker().banks().placementsOf(0, offerOf(5).id()).stream()
                 .allMatch(paid -> paid.operation() instanceof Operation.Transfer transfer
                         && transfer.reference().isLongSeal());
+    }
+
+    /// Pays by hand, with the 144 bits that a short seal with a name keeps, and gives the proof of that.
+    private JsonNode proofByShortSeal(long amount) {
+        String xml = banks.systems.pacs008(offerOf(amount), PAYEE, amount);
+        var read = Pacs008.read(xml.getBytes(UTF_8), null, 1).messages().getFirst();
+        Seal seal = Seal.of(
+                1, new byte[Seal.SALT_BYTES], read.transactions().getFirst().content());
+        var reference = new Reference("0f00" + seal.reference().hex().substring(4, 48) + "5a".repeat(8));
+        UUID id = offerOf(amount).id();
+        var _ = consortium.awaitCertificate(consortium
+                .bank(0)
+                .submit(new Operation.Transfer(
+                        id,
+                        new AccountId(0, 1),
+                        new AccountId(PAYEE, 1),
+                        amount,
+                        Operation.NO_DEADLINE,
+                        reference,
+                        false)));
+        var found = banks.payer.receipt(id);
+        consortium.await("the receipt", found::isDone);
+        Receipt receipt = requireNonNull(found.join().receipt());
+        return Json.object()
+                .put("format", PaymentProof.FORMAT)
+                .put("message", xml)
+                .put("salt", seal.salt())
+                .set("receipt", receipt.toJson(consortium.genesis(), consortium.roster()));
+    }
+
+    private String verify(JsonNode proof) {
+        try {
+            var verifier =
+                    new Verifier(consortium.genesis(), consortium.domain().scheme());
+            return PaymentProof.verify(Json.parse(Json.toBytes(proof)), verifier, Path.of("none.csv"))
+                    .value()
+                    .status()
+                    .status();
+        } catch (MalformedException refusal) {
+            return refusal.toString().contains("only a part of the seal's hash") ? "refused" : refusal.toString();
+        }
+    }
+
+    private void found(int rules) {
+        banks = new Correspondents(rules);
+        consortium = banks.consortium;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aShortSealProvesAPaymentOnlyIfItWasPaidByTheSwitch(int foundedOn) {
+        found(foundedOn);
+        if (foundedOn < 3) switchTo(3);
+        consortium.runFor(ofSeconds(61));
+        JsonNode old = proofByShortSeal(1);
+        switchRules();
+        JsonNode underWay = proofByShortSeal(2);
+        consortium.runFor(ofSeconds(61));
+        JsonNode late = proofByShortSeal(3);
+
+        assertEquals(
+                List.of("ACSC", "ACSC", "refused"),
+                Stream.of(old, underWay, late).map(this::verify).toList());
     }
 
     /// A system's verdict need give nothing else, and a collision takes the square root of the refs that there are.
