@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.client.post.Line;
 import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Identity;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /// One offer at the payee's gateway, from its arrival until it has a [Fate].
 final class Case {
     private static final int MAX_LINES = 4;
+    private static final int MOST_COPIES_NAMED = 4;
 
     /// About the most that the texts take which are read from an offer.
     static final int MAX_FIELDS_BYTES = 16 << 10;
@@ -60,6 +62,9 @@ final class Case {
 
     /// What it takes without its message.
     final int restWeight;
+
+    /// Its own, and those of its first copies.
+    private List<String> messageIds;
 
     Bytes xml;
     int weight;
@@ -99,6 +104,7 @@ final class Case {
         var transaction = message.transactions().getFirst();
         Identity identity = transaction.identity();
         messageId = message.id();
+        messageIds = List.of(messageId);
         version = message.version();
         references = transaction.references();
         route = transaction.route();
@@ -202,6 +208,9 @@ final class Case {
     /// Goes on where a copy with an earlier deadline left off.
     void succeed(Case earlier) {
         wasHandedOut = earlier.wasHandedOut;
+        messageIds = Stream.concat(earlier.messageIds.stream().limit(MOST_COPIES_NAMED), Stream.of(messageId))
+                .distinct()
+                .toList();
         if (earlier.isRefused) return;
         code = earlier.code;
         account = earlier.account;
@@ -213,7 +222,7 @@ final class Case {
     }
 
     Gist gist() {
-        return Gist.of(version, messageId, references, route);
+        return Gist.of(version, messageIds, references, route);
     }
 
     References references() {

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import meridian.client.Await;
 import meridian.client.Reasons;
@@ -102,6 +104,7 @@ final class Returns {
         private volatile Return sent;
         private final byte[] cutting;
         private final long amount;
+        private final Map<Leg, Originals.Kept> offers = new ConcurrentHashMap<>();
         private Return.@Nullable Credit credit;
         /// The id of the payment that it is of, even if it no longer fits that.
         private @Nullable UUID original;
@@ -118,6 +121,7 @@ final class Returns {
         CompletableFuture<Settlement> settle() {
             return originals
                     .creditsOf(sent.original(), timeLeft())
+                    .thenComposeAsync(this::lookUpOffers, request.settler.executor())
                     .thenComposeAsync(this::identify, request.settler.executor())
                     .thenComposeAsync(this::obstacle, request.settler.executor())
                     .thenComposeAsync(this::settle, request.settler.executor())
@@ -131,6 +135,16 @@ final class Returns {
             return request.settler
                     .askAndSettle(List.of(instruction), unasked, request.await, timeLeft(), new CompletableFuture<>())
                     .thenApply(List::getFirst);
+        }
+
+        /// Only if none fits by the directory, so that no bank's offer can draw a return away from another's payment.
+        private CompletableFuture<List<Leg>> lookUpOffers(List<Leg> credits) {
+            if (!fitting(credits).isEmpty()) return completedFuture(credits);
+            return CompletableFuture.allOf(credits.stream()
+                            .filter(each -> each.doubt() == null && each.isSealed())
+                            .map(each -> originals.recordOf(each).thenAccept(kept -> offers.put(each, kept)))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenApply(_ -> credits);
         }
 
         /// Takes its id from the payment that it means, and gives the credits under that payment's id. If its
@@ -181,7 +195,12 @@ final class Returns {
         private @Nullable Obstacle obstacleTo(Leg paid) {
             if (paid.doubt() == Obstacle.AMBIGUOUS_ORIGINAL)
                 return sent.parties().obstacleToBank(paid.payer(), request.translator);
-            return paid.doubt() != null ? paid.doubt() : sent.obstacleTo(paid.credit(), request.translator);
+            if (paid.doubt() != null) return paid.doubt();
+            Originals.Kept kept = offers.get(paid);
+            Obstacle why = sent.obstacleTo(paid.credit(), kept == null ? null : kept.offer(), request.translator);
+            // The gateway that had the offer may pay it.
+            boolean lacksOffer = kept != null && kept.wasOffered() && kept.offer() == null;
+            return lacksOffer && why != null && why.canReject() ? Obstacle.CONFLICTING_IDENTIFIERS : why;
         }
 
         private CompletableFuture<Optional<Obstacle>> obstacle(List<Leg> credits) {
@@ -207,12 +226,8 @@ final class Returns {
                     .recordOf(paid)
                     .thenComposeAsync(
                             kept -> {
-                                Obstacle doubt = sent.doubtAbout(
-                                        paid.credit(),
-                                        kept.seal(),
-                                        kept.wasOffered(),
-                                        kept.offer(),
-                                        request.translator);
+                                Obstacle doubt =
+                                        sent.doubtAbout(paid.credit(), kept.seal(), kept.offer(), request.translator);
                                 return doubt == null ? claim(paid.credit()) : completedFuture(Optional.of(doubt));
                             },
                             request.settler.executor());

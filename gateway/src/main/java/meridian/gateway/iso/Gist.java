@@ -11,7 +11,9 @@ import meridian.protocol.wire.Writer;
 /// parties, since no node may be able to test a guess at them.
 ///
 /// @param type such as `pacs.008.001.08`
-public record Gist(String type, String messageId, References references, Party debtor, Party creditor)
+/// @param messageIds of its copies
+public record Gist(
+        String type, List<String> messageIds, References references, Agent payerAgent, Party debtor, Party creditor)
         implements Writable {
     /// A [Customer], with the digest of its account.
     public record Party(Agent agent, long account, List<String> qualifiers) implements Writable {
@@ -19,35 +21,49 @@ public record Gist(String type, String messageId, References references, Party d
             return new Party(customer.agent(), customer.accountDigest(), customer.qualifiers());
         }
 
+        /// Whether a message gives this very account.
+        boolean isRepeatedBy(Customer quoted) {
+            return quoted.accountDigest() == account && quoted.mayBeAt(agent, qualifiers);
+        }
+
         static Party read(Reader in) {
-            return new Party(
-                    new Agent(text(in), text(in), text(in), text(in), text(in)),
-                    in.i64(),
-                    in.list(in.remaining(), Gist::text));
+            return new Party(readAgent(in), in.i64(), in.list(in.remaining(), Gist::text));
         }
 
         @Override
         public void write(Writer out) {
-            Stream.of(agent.bic(), agent.system(), agent.memberId(), agent.otherScheme(), agent.otherId())
-                    .forEach(out::text);
-            out.i64(account)
-                    .list(qualifiers.stream()
-                            .<Writable>map(each -> to -> to.text(each))
-                            .toList());
+            writeAgent(out, agent);
+            out.i64(account).list(qualifiers, Writer::text);
         }
     }
 
-    public static Gist of(String type, String messageId, References references, Route route) {
-        return new Gist(type, messageId, references, Party.of(route.debtor()), Party.of(route.creditor()));
+    public static Gist of(String type, List<String> messageIds, References references, Route route) {
+        return new Gist(
+                type,
+                List.copyOf(messageIds),
+                references,
+                route.payerAgent(),
+                Party.of(route.debtor()),
+                Party.of(route.creditor()));
     }
 
     public static Gist read(Reader in) {
         return new Gist(
                 text(in),
-                text(in),
+                in.list(in.remaining(), Gist::text),
                 new References(text(in), text(in), text(in), text(in)),
+                readAgent(in),
                 Party.read(in),
                 Party.read(in));
+    }
+
+    private static Agent readAgent(Reader in) {
+        return new Agent(text(in), text(in), text(in), text(in), text(in));
+    }
+
+    private static void writeAgent(Writer out, Agent agent) {
+        Stream.of(agent.bic(), agent.system(), agent.memberId(), agent.otherScheme(), agent.otherId())
+                .forEach(out::text);
     }
 
     private static String text(Reader in) {
@@ -56,7 +72,12 @@ public record Gist(String type, String messageId, References references, Party d
 
     @Override
     public void write(Writer out) {
-        out.text(type).text(messageId).text(references.instruction()).text(references.endToEnd());
-        out.text(references.transaction()).text(references.uetr()).put(debtor).put(creditor);
+        out.text(type)
+                .list(messageIds, Writer::text)
+                .text(references.instruction())
+                .text(references.endToEnd());
+        out.text(references.transaction()).text(references.uetr());
+        writeAgent(out, payerAgent);
+        out.put(debtor).put(creditor);
     }
 }

@@ -46,14 +46,18 @@ public final class IdentifierCheck {
         return givesAType(quoted) || givesAName(quoted);
     }
 
-    static boolean givesAName(Original quoted) {
+    private static boolean givesAName(Original quoted) {
         return namesIn(quoted.references()).stream().anyMatch(name -> !name.isEmpty());
+    }
+
+    static boolean isIn(Reference stored) {
+        return stored.isLongSeal() && ByteBuffer.wrap(stored.bytes()).getShort(AT) != 0;
     }
 
     /// Unless the transfer with this id and reference shows that it has another identifier or type.
     public static boolean allows(Original quoted, UUID id, Reference stored) {
         var bytes = ByteBuffer.wrap(stored.bytes());
-        if (!stored.isLongSeal() || bytes.getShort(AT) == 0) return true;
+        if (!isIn(stored)) return true;
         if (givesAType(quoted) && bytes.getShort(AT) == OF_A_RETURN) return false;
         if (givesAType(quoted) && Kind.BANK_TRANSFER.mayBe(quoted.type()) != (bytes.get(AT) < 0)) return false;
         bytes.position(AT);

@@ -78,7 +78,9 @@ public enum Obstacle {
     /// It waits for the payee's verdict, or for its certificate.
     UNDER_WAY(0, "", false),
     /// Too much waits for verdicts already, of that bank or in all.
-    TOO_MANY_OFFERS(0, "", false);
+    TOO_MANY_OFFERS(0, "", false),
+    /// A return quotes an identifier of which its payment has left no trace here.
+    IDENTIFIERS_NOT_COMPARED(0, "", false);
 
     private final int number;
     private final String code;

@@ -3,12 +3,14 @@ package meridian.gateway.iso;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.json.Vocabulary;
+import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -96,14 +98,30 @@ public record Original(
 
     /// Those that it would have with no UETR. Empty unless all that makes them is quoted.
     public List<UUID> derivedIds(Roster founders) {
-        var identity = new Identity(
-                null, MessageReader.identifiers(messageId, references), 1, debtorAgent, debtorAgent, date, "", false);
+        Identity identity = withoutUetr();
         boolean isWhole = identity.isNamed() ? !date.isEmpty() && !debtorAgent.isEmpty() : !messageId.isEmpty();
         return isWhole
                 ? Stream.of(identity.id(founders), identity.formerId())
                         .distinct()
                         .toList()
                 : List.of();
+    }
+
+    private Identity withoutUetr() {
+        return new Identity(
+                null, MessageReader.identifiers(messageId, references), 1, debtorAgent, debtorAgent, date, "", false);
+    }
+
+    /// Whether each identifier that it gives beside a UETR has gone into this id, or into the name in this seal.
+    boolean hasOnlyIdentifiersOf(UUID id, Reference seal, Roster founders) {
+        Identity identity = withoutUetr();
+        if (id.equals(identity.formerId()) || id.equals(identity.tidyId())) return true;
+        if (!Stream.of(messageId, references.instruction(), references.endToEnd())
+                .allMatch(name -> Identity.nameIn(name).isEmpty())) return false;
+        UUID byTxId = identity.id(founders);
+        return !hasTxId()
+                || id.equals(byTxId)
+                || Seal.shortNameIn(seal).equals(OptionalLong.of(Seal.shortName(byTxId)));
     }
 
     /// Any other `OrgnlClrSysRef` is its sender's own.

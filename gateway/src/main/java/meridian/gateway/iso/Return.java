@@ -114,8 +114,10 @@ public record Return(
     }
 
     /// Null unless it names another bank, account or amount than this payment has.
-    public @Nullable Obstacle obstacleTo(Credit credit, Translator translator) {
-        Obstacle why = parties.obstacleTo(credit, translator);
+    ///
+    /// @param offer if given, its parties are the payment's whatever the directory says
+    public @Nullable Obstacle obstacleTo(Credit credit, @Nullable Gist offer, Translator translator) {
+        Obstacle why = parties.asInOffer(offer, credit, translator).obstacleTo(credit, translator);
         if (why != null) return why;
         return original.particulars()
                         .mayHaveAmount(credit.amount, translator.payers().genesis())
@@ -123,30 +125,33 @@ public record Return(
                 : Obstacle.OTHER_AMOUNT;
     }
 
-    /// Null unless it quotes anything that the payment's seal and offer do not bear out. A payment from before version
-    /// 4 of the rules, or a plain transfer, has left nothing to compare with but its offer.
+    /// Null unless it quotes anything that the payment's id, seal and offer do not bear out.
     ///
     /// @param offer null unless this gateway has it
-    /// @param wasOffered whether any had
-    public @Nullable Obstacle doubtAbout(
-            Credit credit, Reference seal, boolean wasOffered, @Nullable Gist offer, Translator translator) {
-        boolean hasItsNames = offer == null
+    public @Nullable Obstacle doubtAbout(Credit credit, Reference seal, @Nullable Gist offer, Translator translator) {
+        if (offer != null || IdentifierCheck.isIn(seal)) {
+            if (!hasNamesOf(offer) || !hasItsMessageId(credit, seal, offer)) return Obstacle.CONFLICTING_IDENTIFIERS;
+        } else if (!original.hasOnlyIdentifiersOf(
+                credit.id, seal, translator.payers().genesis().roster())) {
+            return Obstacle.IDENTIFIERS_NOT_COMPARED;
+        }
+        return parties.asInOffer(offer, credit, translator)
+                .doubtAbout(credit, offer, original.id() == null && original.hasTxId(), translator);
+    }
+
+    private boolean hasNamesOf(@Nullable Gist offer) {
+        return offer == null
                 || ((!IdentifierCheck.givesAType(original)
                                 || Kind.of(offer.type()).mayBe(original.type()))
                         && SystemVerdict.haveSameNames(original.references(), offer.references()));
-        if (!hasItsNames || !hasItsMessageId(credit, seal, offer)) return Obstacle.CONFLICTING_IDENTIFIERS;
-        Obstacle doubt = parties.doubtAbout(credit, offer, original.id() == null && original.hasTxId(), translator);
-        boolean hasNoRecord = wasOffered && offer == null && !seal.isLongSeal();
-        return hasNoRecord && doubt != Obstacle.CONFLICTING_IDENTIFIERS ? null : doubt;
     }
 
-    /// A payment has the `MsgId` of each of its copies, and at most two are known. So another is a doubt, which the
-    /// transaction's own identifiers clear.
+    /// That of a copy which was offered here, or of the one that was paid.
     private boolean hasItsMessageId(Credit credit, Reference seal, @Nullable Gist offer) {
         String quoted = original.messageId();
-        if (IdentifierCheck.givesAName(original)
-                || SystemVerdict.agrees(quoted, offer == null ? "" : offer.messageId())) return true;
-        return seal.isLongSeal() ? IdentifierCheck.isOfMessage(quoted, credit.id, seal) : offer == null;
+        return Identity.nameIn(quoted).isEmpty()
+                || (offer != null && offer.messageIds().stream().anyMatch(own -> SystemVerdict.agrees(quoted, own)))
+                || (IdentifierCheck.isIn(seal) && IdentifierCheck.isOfMessage(quoted, credit.id, seal));
     }
 
     /// Only the bank that was credited can return, and no earlier release has. So it has no agent or date by which

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,27 @@ public record ReturnParties(
         Customer creditor,
         Customer formerDebtor,
         Customer formerCreditor) {
+    /// The directory may have changed since the payment. So what only repeats its offer is left out, or names the
+    /// payer's bank outright.
+    ReturnParties asInOffer(@Nullable Gist offer, Return.Credit credit, Translator translator) {
+        if (offer == null) return this;
+        Agent payer = translator.agentOf(credit.from().bank());
+        UnaryOperator<Agent> named = agent -> agent.equals(offer.payerAgent()) ? payer : agent;
+        return new ReturnParties(
+                sender,
+                receiver == null ? null : named.apply(receiver),
+                beyond(offer.creditor(), debtor, UnaryOperator.identity()),
+                beyond(offer.debtor(), creditor, named),
+                beyond(offer.debtor(), formerDebtor, named),
+                beyond(offer.creditor(), formerCreditor, UnaryOperator.identity()));
+    }
+
+    private static Customer beyond(Gist.Party offered, Customer quoted, UnaryOperator<Agent> named) {
+        boolean hasItsAgent = quoted.hasNoAgent() || quoted.agent().equals(offered.agent());
+        if (quoted.hasAccount() && !(hasItsAgent && offered.isRepeatedBy(quoted))) return quoted;
+        return new Customer(named.apply(quoted.agent()), quoted.hasNoAgent(), "", "", quoted.qualifiers());
+    }
+
     /// Null unless it is known to name others than the two of this payment, or cannot be read.
     @Nullable
     Obstacle obstacleTo(Return.Credit credit, Translator translator) {
@@ -74,12 +96,8 @@ public record ReturnParties(
             AccountId account, @Nullable Agent settling, Gist.@Nullable Party offered, Translator translator) {
         Optional<Obstacle> doubtAbout(Customer quoted, boolean mayBeAnyAgents) {
             AccountId named = accountOf(quoted, settling, account.bank(), translator);
-            boolean isAsOffered = offered != null
-                    && quoted.accountDigest() == offered.account()
-                    && quoted.mayBeAt(offered.agent(), offered.qualifiers())
-                    && (named == null || quoted.hasNoAgent() || quoted.agent().equals(offered.agent()));
-            if (!isAsOffered && named != null && !named.equals(account))
-                return Optional.of(Obstacle.CONFLICTING_IDENTIFIERS);
+            boolean isAsOffered = offered != null && offered.isRepeatedBy(quoted);
+            if (named != null && !named.equals(account)) return Optional.of(Obstacle.CONFLICTING_IDENTIFIERS);
             boolean hasItsAgent = mayBeAnyAgents
                     || quoted.hasNoAgent()
                     || translator.bankOf(quoted.agent()) == account.bank()

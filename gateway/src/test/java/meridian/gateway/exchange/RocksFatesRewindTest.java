@@ -30,7 +30,7 @@ class RocksFatesRewindTest {
     @Test
     void whatIsKeptOfAnOfferOutlivesTheProcessAndARewind(@TempDir Path before, @TempDir Path after) throws IOException {
         var party = new Gist.Party(new Agent("SPARDEFF", "7", ""), 5, List.of("NORTH", ""));
-        var gist = new Gist("pacs.008", "M", new References("I", "E", "T", ""), party, party);
+        var gist = new Gist("pacs.008", List.of("M"), new References("I", "E", "T", ""), party.agent(), party, party);
         var ref = new Ticket.Ref(1, 2);
         Path left = Files.createDirectory(after.resolve("credits"));
         try (var store = new RocksFates(before.resolve("credits"))) {

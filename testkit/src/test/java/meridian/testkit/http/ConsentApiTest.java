@@ -178,6 +178,31 @@ class ConsentApiTest extends FollowUpsOverHttp {
         assertReturnsGet(Map.of(other, "PDNG conflicting_identifiers", other.replace("992", "991"), "ACSC"), second);
     }
 
+    @Test
+    void aReturnMayRepeatItsOfferWhateverTheDirectorySaysByNow() throws Exception {
+        String rows = "iban," + IBAN + ",B01-20\niban," + OTHER_IBAN + ",B02-20\n";
+        assertEquals(200, reload(rows).status());
+        UUID id = randomUUID();
+        String sent = fresh("M", transaction(id, "B01-20", "B02-20", "9"))
+                .replace(account("B01-20"), tag("IBAN", IBAN))
+                .replace(account("B02-20"), tag("IBAN", OTHER_IBAN));
+        assertEquals("ACSC", offerAndJudge(sent, id, verdict(id, "ACCP", "")));
+        assertEquals(200, reload(rows.replace("-20", "-21")).status());
+
+        var answers = new LinkedHashMap<String, String>();
+        answers.put(naming("OrgnlTxRef", "Dbtr", tag("IBAN", IBAN)), "ACSC");
+        answers.put(naming("RtrChain", "Cdtr", tag("IBAN", IBAN)), "ACSC");
+        answers.put(naming("RtrChain", "Dbtr", tag("IBAN", OTHER_IBAN)), "ACSC");
+        answers.put(naming("RtrChain", "Cdtr", account("B01-21")), "RJCT AC03");
+        assertReturnsGet(answers, id);
+        assertEquals(List.of("994.00", "1000.00"), List.of(balance("B01-20"), balance("B01-21")));
+
+        // The gateway that had the offer would pay it, so no other may reject it.
+        wipeTheGateway();
+        answers.replaceAll((_, _) -> "PDNG conflicting_identifiers");
+        assertReturnsGet(answers, id);
+    }
+
     /// Sends one with each of these additions.
     private void assertReturnsGet(Map<String, String> answers, UUID payment) throws Exception {
         for (var each : answers.entrySet()) {

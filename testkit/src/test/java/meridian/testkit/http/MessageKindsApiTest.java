@@ -116,7 +116,10 @@ class MessageKindsApiTest extends FollowUpsOverHttp {
                 case "pacs.008" -> assertEquals("ACSC", offerAndJudge(xml, id, verdict(id, "ACCP", "")));
                 case "pacs.028" -> assertEquals("ACSC", send(from, xml));
                 case "pacs.004", "pacs.009" -> {
-                    assertEquals("ACSC", send(from, xml), file);
+                    // Fedwire's return quotes a MsgId that its payment does not have.
+                    String corrected = xml.replace("B1QDRCQR000902", "B1QDRCQR000400");
+                    if (!corrected.equals(xml)) assertEquals("PDNG conflicting_identifiers", send(from, xml));
+                    assertEquals("ACSC", send(from, corrected), file);
                     assertEquals(List.of("3.00", to + "-99"), fields(next(to, type, id), "amount", "account"));
                 }
                 default ->

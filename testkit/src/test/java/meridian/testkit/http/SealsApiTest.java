@@ -82,6 +82,31 @@ class SealsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1", right, tag("OrgnlTxId", "T-32")))));
     }
 
+    @Test
+    void noOtherIdentifierExcusesAWrongMsgId() throws Exception {
+        UUID id = randomUUID();
+        String offer = withBothNames(id, "T-34", 34, "5").replace("B03", "B01");
+        assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
+        String wrong = pacs004("N", part("R", id, "1", inMessage("other"), tag("OrgnlTxId", "T-34")));
+        assertEquals("PDNG conflicting_identifiers", send("B02", wrong));
+        assertEquals("ACSC", send("B02", wrong.replace("other", "NOTPROVIDED")));
+    }
+
+    @Test
+    void aReturnOfAPlainTransferIsNotPaidWhileItQuotesIdentifiers() throws Exception {
+        UUID id = randomUUID();
+        transfer(id, 36, "5a");
+        for (String name :
+                List.of(tag("OrgnlInstrId", "I"), tag("OrgnlEndToEndId", "E"), tag("OrgnlTxId", "T"), inMessage("M")))
+            assertEquals("PDNG identifiers_not_compared", send("B02", pacs004("M", part("R", id, "1", name))), name);
+        String blanks = inMessage("NOTPROVIDED") + tag("OrgnlEndToEndId", "NOTPROVIDED");
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1", blanks))));
+    }
+
+    static String inMessage(String id) {
+        return tag("OrgnlGrpInf", tag("OrgnlMsgId", id) + tag("OrgnlMsgNmId", "pacs.008.001.08"));
+    }
+
     /// From B03 to B02, between their accounts of this number.
     void transfer(Object id, int account, String reference) throws Exception {
         String json = "{'id':'%s','from':'B03-%d','to':'B02-%d','amount':'1.00','reference':'%s'}"

@@ -2,12 +2,11 @@ package meridian.testkit.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.UUID.randomUUID;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.List;
 import java.util.UUID;
 import meridian.gateway.iso.Pacs008;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,13 +66,39 @@ class ShortSealsApiTest extends SealsApiTest {
 
     /// A short seal has no check of its identifiers, and a `TxId` with no date finds no other payment.
     @Test
-    @KnownBug("but was: <ACSC>")
     void aReturnIsNotPaidIfItsTxIdCannotBeCompared() throws Exception {
         UUID id = randomUUID();
         assertEquals("ACSC", sendUnasked("B03", withBothNames(id, "T-33", 33, "5")));
 
         String status = send("B02", pacs004("M", part("R", tag("OrgnlTxId", "another") + quote(id), "1")));
 
-        promise(() -> assertEquals("PDNG conflicting_identifiers", status));
+        assertEquals("PDNG identifiers_not_compared", status);
+        for (String more : List.of(tag("OrgnlEndToEndId", "other"), inMessage("other"))) {
+            String sent = pacs004("M", part("R", byTxId("T-33") + quote(id), "1", more));
+            assertEquals("PDNG identifiers_not_compared", send("B02", sent), more);
+        }
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1"))));
+    }
+
+    @Test
+    void aReturnIsPaidByTheIdentifiersThatGaveItsPaymentItsId() throws Exception {
+        String sent = withoutUetr(withBothNames(randomUUID(), "T-37", 37, "37"));
+        assertEquals("ACSC", sendUnasked("B03", sent));
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", byTxId("T-37"), "1"))));
+
+        assertEquals(
+                "ACSC", sendUnasked("B03", sent.replace(tag("TxId", "T-37"), "").replace(">M<", ">M-37<")));
+        String quoted = inMessage("M-37") + tag("OrgnlEndToEndId", "R&amp;D &lt;1&gt;");
+        assertEquals("ACSC", send("B02", pacs004("M", part("R", quoted, "1"))));
+    }
+
+    @Test
+    void aReturnIsNotPaidIfItsRecipientCannotBeCompared() throws Exception {
+        UUID id = randomUUID();
+        String offer = withBothNames(id, "T-38", 38, "5").replace("B03", "B01");
+        assertEquals("ACSC", offerAndJudge(offer, id, verdict(id, "ACCP", "")));
+        wipeTheGateway();
+        String stranger = tag("RtrChain", tag("CdtrAcct", tag("Id", tag("Othr", tag("Id", "4711")))));
+        assertEquals("PDNG unknown_account", send("B02", pacs004("M", part("R", id, "1", stranger))));
     }
 }
