@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static meridian.testkit.ExpectedFailure.promise;
 import static meridian.testkit.scenario.Correspondents.offerOf;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -33,6 +34,7 @@ import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,6 +149,17 @@ class RefsTest {
         assertEquals(
                 List.of("ACSC", "ACSC", "refused"),
                 Stream.of(old, underWay, late).map(this::verify).toList());
+    }
+
+    /// Its one handover could as well be the switch to version 3.
+    @Test
+    @KnownBug("but was: <ACSC>")
+    void norOnALedgerThatHasSkippedAVersion() {
+        found(2);
+        switchRules();
+        consortium.runFor(ofSeconds(61));
+        String late = verify(proofByShortSeal(3));
+        promise(() -> assertEquals("refused", late));
     }
 
     /// A system's verdict need give nothing else, and a collision takes the square root of the refs that there are.
