@@ -138,7 +138,7 @@ public record Settler(
                         ? CompletableFuture.allOf()
                         : keys.deposit().agree(gateway.post(), ledger, makesOffers))
                 .thenCompose(_ -> {
-                    Payers payers = payersAt(gateway);
+                    Payers payers = makesOffers ? payersAt(gateway).toOffer(instructions, zone) : payersAt(gateway);
                     List<Agent> claimed = instructions.stream()
                             .map(Instruction::identity)
                             .filter(decider(payers, rejecting, Set.of())::restsOnClaim)

@@ -200,6 +200,20 @@ class RefsTest {
     }
 
     @Test
+    void aResendAfterTheSwitchKeepsTheRefOfALostGatewaysOffer() {
+        String xml = banks.systems.pacs008(offerOf(5), PAYEE, 5);
+        Ticket ticket = offer(xml);
+        banks.payer.kill();
+        switchRules();
+        banks.payer.start();
+        consortium.awaitService();
+        banks.systems.judge(banks.payee, ticket, "");
+
+        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(5), xml));
+        assertEquals(List.of("ACSC 5"), banks.take(banks.payee));
+    }
+
+    @Test
     void aPayerThatWasPausedAcrossTheSwitchPaysWithALongSeal() {
         var _ = banks.paid(1);
         var _ = banks.take(banks.payee);
