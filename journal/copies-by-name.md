@@ -43,7 +43,7 @@ Each case is two pasts that leave a gateway the same ledger and the same message
 |---|---|
 | A copy with another UETR, `TxId`, date or BIC, or with neither name and another `MsgId` | The sender made a second payment. Holding every like amount would stop each payroll and standing order |
 | A copy at another bank, by another `InstgAgt`, or restamped from before the register | That bank pays its own leg. It cannot read the first bank's ids |
-| A copy of what 4.0.0 paid that [looks new](bugs/copy-of-an-earlier-release.md) | Another payment between those accounts. The id and the seal are hashes of the lost text |
+| A copy of what 4.0.0 paid that [looks new](bugs/copy-of-an-earlier-release.md), and has lost a text that nobody else has | Another payment between those accounts. The id and the seal are hashes of the lost text |
 | A return with another `RtrId` | A second part. The returns still never exceed their payment |
 | A second return with no `RtrId` and the same amount and date | A copy of the first. It is refused, and told to bring a `RtrId` |
 | What 1.0.0 paid stays `PDNG` if its accounts cannot be worked out | The same id and amount between other accounts. That release stored no content |

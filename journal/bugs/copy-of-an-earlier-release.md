@@ -8,8 +8,12 @@
 
 **Fix.** Such a payment holds its like of that day, unless that [looks new](../../docs/resends.md#before-version-4-of-the-rules). This release's short seals flip one bit, so that its own payments, which leave all their names, hold no like.
 
-**What has no fix.** Take a transaction with its own `TxId`, an agent and a fresh stamp, beside a payment of 4.0.0 with its accounts and amount. It is a second payment, or a copy that has traded its `InstrId` for that `TxId`. The ledger and the message are the same in both pasts. Holding it would stop the commonest kind of second payment for the rarest kind of copy, so it is paid. One with no `TxId`, no agent, a flag or an old stamp is held.
+**A second step.** A copy with a new stamp or UETR still paid if it had traded an identifier. The lost text can often be guessed, and a guess can be checked against the hash. So the bank's other identifiers in the register are tried, and the copy's own texts as the `InstrId`. Where the register lacks the copy's agent, or has over 16 identifiers of its bank, a new stamp no longer frees a like payment.
+
+**What has no fix.** 4.0.0 paid under the hash of a `TxId`, a day and an agent's text X. A message comes that looks new, with those accounts, that amount and the `TxId` T, and X is neither in it nor in the register. In one past the first `TxId` was T, and in the other it was not. Only X could tell them apart, so the name that 4.0.0 left is not one that this message has. The same holds for a lost `InstrId`. A rule must treat both pasts alike, and two different payments must both pay. Only a copy that has gained a UETR, at a bank with over 16 identifiers, is missed for the cost of the search.
+
+**Not chosen.** Holding every like of that day. With `default_accounts`, all payments of one amount between two banks are alike, so a bank that sends no UETR would stop for the rest of the day of its upgrade.
 
 **Cost.** Sound payments are held on the day of an upgrade: 4 of 14,919 in one run of the drill `upgrade`, which has 100 accounts a bank and 99 amounts. The drill resent those unchanged, and would have failed. By arithmetic it could already fail so, for the like of a UETR. It now checks that each hold names a payment with the same accounts and amount, and takes the manual's way out, with the same load and limits. A UETR with no `TxId` now waits for the feed too.
 
-**Test.** `CopiesTest.aCopyOfWhatTheFourthReleasePaidIsNotPaid`, `ShortSealsApiTest`.
+**Test.** `CopiesTest.aCopyOfWhatTheFourthReleasePaidIsNotPaid`, the test after it, and `ShortSealsApiTest`.

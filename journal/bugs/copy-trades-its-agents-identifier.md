@@ -12,4 +12,4 @@
 
 **Cost.** Eight bytes and one entry of the index. A seal also had room for only six names, and dropped the marks of a loose day. It now has room for all eleven.
 
-**Test.** `CopiesTest`, which spells an agent in seven ways.
+**Test.** `CopiesTest`, which spells an agent in seven ways, and its `aSealHasRoomForTheLastOfItsNames`.

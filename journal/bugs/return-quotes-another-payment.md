@@ -10,10 +10,12 @@
 
 **A slip.** An account was first the offer's if its number was. A model-run test named that number at another member id, in a verdict and in a return, and moved the wrong customer's money. The agent and the qualifiers now count, and the directory comes first. The same test found that a bank which is itself a party, as in `Cdtr/Agt`, was not read at all.
 
-**Not chosen.** Holding every return with another `MsgId`. That held the return of a public Fedwire sample, whose UETR, `InstrId` and `EndToEndId` all fit. A copy under a new `MsgId` is the same payment and leaves no trace, so another `MsgId` is only a doubt, which those identifiers clear. Nor checks of the accounts in the seal. A node could test its guess at a customer.
+**A wrong choice.** Another `MsgId` was first excused by the other identifiers, because a public Fedwire sample misquotes it. That return is now held like any other, and pays once it is corrected. The payee keeps the `MsgId` of the copies that it was offered, so a true return passes.
 
-**What stays open, by choice.** A short seal is a salted hash of the whole transaction, and a plain transfer has no identifiers at all. At a gateway without the offer, a true and a false `EndToEndId` then meet the same ledger. Holding both would stop every ordinary return of what 4.0.0 paid. So such a return is paid if nothing that is known contradicts it, and only to the account that paid.
+**Not chosen.** Checks of the accounts in the seal. A node could test its guess at a customer.
 
-**Cost.** Two bytes in a seal, and a logged row for each paid offer. A return that quotes an unlisted account must go to the gateway that had the offer, or leave the account out. A loss of power can lose the latest of those rows.
+**What has left no trace.** A short seal is a salted hash of the whole transaction, and a plain transfer has no identifiers at all. At a gateway without the offer, a true and a false `EndToEndId` then meet the same ledger. Both were first paid. Now both are `PDNG`, `identifiers_not_compared`, unless the identifiers gave the payment its id or its seal's name.
+
+**Cost.** A true return of what 4.0.0 paid waits until its sender drops the `EndToEndId`, `InstrId` and `MsgId`, which most systems give. Two bytes in a seal, and a logged row for each paid offer. A return that quotes an unlisted account must go to the gateway that had the offer, or leave the account out. A loss of power can lose the latest of those rows.
 
 **Test.** `ConsentApiTest.aReturnMayQuoteTheCreditorOfItsOfferOrTheAccountThatWasCreditedAndNoOther`, `SealsApiTest`, `ShortSealsApiTest`.

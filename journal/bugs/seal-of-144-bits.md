@@ -6,6 +6,8 @@
 
 **Cause.** The name took eight of its 32 bytes.
 
-**Fix.** From version 4, names and a payee's code follow all 208 bits. At first a payer could still write a short seal, or spoil the end of a long one, since everyone compared only what a ref covers. Now the payee's gateway compares all 208 bits with the offer or its ticket, and `verify` and `verify-message` refuse fewer. Refusing a short seal a minute after a switch was wrong: a model-run test paused an honest gateway across it, and its paid offers were `RJCT` at the payee. So the payee refuses short seals only on a ledger founded under version 4. On an upgraded ledger those two commands must pass old receipts, which do not show the version of the rules, so there they name the weakness of a short seal. An offer's ref keeps 128 bits, since it must fit 35 characters. So a signed verdict, and an outcome that a gateway tells by `ref` alone, are no stronger than that. [The design](../copies-by-name.md) has the options and the cost.
+**Fix.** From version 4, names and a payee's code follow all 208 bits. At first a payer could still write a short seal, or spoil the end of a long one, since everyone compared only what a ref covers. Now [a long ref](ref-of-128-bits.md) covers all 208 bits, on an upgraded ledger too, and `verify` and `verify-message` refuse fewer. They must pass old receipts, and a receipt does not state the version of the rules. But it has every handover, and only a new version ends an epoch with the same members, so they count those. [The design](../copies-by-name.md) has the options and the cost.
 
-**Test.** `SealTest`, `SdkMessagesTest.aSealThatKeepsOnly144BitsPaysNoOfferAndProvesNothing`.
+**What stays open.** A ledger that skips a version has one such handover too few, and its last could be the switch to version 3. A mark in each receipt would settle it, but every hash in one is recomputed by some verifier of 4.0.0 or by the ordering. That was not tried.
+
+**Test.** `RefsTest`, `SealTest`, `SdkMessagesTest.aSealThatKeepsOnly144BitsPaysNoOfferAndProvesNothing`.
