@@ -17,6 +17,8 @@ import meridian.transport.io.IoThreads;
 /// It stands on the listening channel, where it also counts every open socket. Any thread may call it.
 final class Lobby extends ChannelInboundHandlerAdapter {
     private static final int LAST_CHANCE_MILLIS = 50;
+    /// Netty asks Linux for this many ready sockets at a time.
+    private static final int READ_IN_A_ROUND = 4096;
 
     private final int seatsOfAKind;
     private final int maxOpen;
@@ -63,11 +65,16 @@ final class Lobby extends ChannelInboundHandlerAdapter {
         if (passing.size() <= seatsOfAKind) return;
         Channel oldest = passing.removeOldestOfLargestSource();
         leaving.add(oldest);
-        var _ = oldest.eventLoop().schedule(() -> turnOut(oldest), LAST_CHANCE_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = oldest.eventLoop().schedule(() -> turnOut(oldest, 1), LAST_CHANCE_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private void turnOut(Channel channel) {
+    /// A timer runs only after another round of reading.
+    private void turnOut(Channel channel, int rounds) {
         synchronized (this) {
+            if (rounds * READ_IN_A_ROUND < open && leaving.contains(channel)) {
+                var _ = channel.eventLoop().schedule(() -> turnOut(channel, rounds + 1), 0, TimeUnit.MILLISECONDS);
+                return;
+            }
             if (!leaving.remove(channel)) return;
         }
         IoThreads.hangUp(channel);

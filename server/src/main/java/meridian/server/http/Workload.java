@@ -14,6 +14,7 @@ final class Workload {
     /// About 160,000 transfers in arrays, or 6,000 in a pacs.008.
     private static final long WEIGHT_OF_A_CORE = 80 << 20;
 
+    private static final int SLOWER_WHEN_COLD = 4;
     private static final long WEIGHT_OF_A_REQUEST = 2 << 10;
     /// Over 32 single transfers. So few cost less than the batch that they share, and refusing some saves no time.
     private static final long ASSURED = 96 << 10;
@@ -106,6 +107,9 @@ final class Workload {
     private final RecentRate recentRate;
     private final RecentRate answers;
     private final RecentRate peakOfAnswers;
+    /// A cold process is several times slower, so it earns its cores' room by serving.
+    private long earnedRoom;
+
     private long all;
     private int open;
     private int holders;
@@ -117,6 +121,7 @@ final class Workload {
     Workload(int cores, long now) {
         roomOfTheCores = cores * WEIGHT_OF_A_CORE;
         burstWrites = Math.min(BURST_WRITES, cores * BURST_WRITES_OF_A_CORE);
+        earnedRoom = roomOfTheCores / SLOWER_WHEN_COLD;
         presentRate = new RecentRate(1e9, now);
         recentRate = new RecentRate(5e9, now);
         answers = new RecentRate(0.5e9, now);
@@ -129,6 +134,7 @@ final class Workload {
     }
 
     private void learn(Job job, long now) {
+        earnedRoom = Math.min(roomOfTheCores, earnedRoom + job.weight / SLOWER_WHEN_COLD);
         presentRate.add(job.weight, now);
         recentRate.add(job.weight, now);
         answers.add(1, now);
@@ -153,6 +159,6 @@ final class Workload {
     private long room(long now) {
         return isBehind(now)
                 ? Math.max(LEAST_ROOM, (long) (BEHIND_SECONDS * presentRate.perSecond(now)))
-                : roomOfTheCores + (long) (CALM_SECONDS * recentRate.perSecond(now));
+                : earnedRoom + (long) (CALM_SECONDS * recentRate.perSecond(now));
     }
 }

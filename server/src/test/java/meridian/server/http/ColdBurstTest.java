@@ -2,6 +2,7 @@ package meridian.server.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,12 +10,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import meridian.server.http.Routes.Handler;
 import meridian.server.process.Resources;
 import meridian.transport.FreePorts;
 import meridian.transport.io.IoThreads;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 
 /// A server that has just started meets many calls at once, which are the first to use its classes.
 class ColdBurstTest {
@@ -26,6 +29,8 @@ class ColdBurstTest {
 
     @AutoClose
     private final Resources resources = new Resources();
+
+    private final IoThreads threads = resources.add(new IoThreads("http", 1));
 
     @Test
     void callsThatWaitForAClassLeaveAThreadForTheOneThatItWaitsFor() throws Exception {
@@ -55,9 +60,29 @@ class ColdBurstTest {
         }
     }
 
+    /// One round of a socket thread reads at most 4,096.
+    @Test
+    void ofThousandsOfNewConnectionsNoneIsClosedWithItsRequestUnread() throws Exception {
+        int burst = 5000;
+        assumeTrue(OS.LINUX.isCurrentOs() && Shares.openFileLimit() > 3L * burst);
+        var routes = new Routes(Map.of(Token.of("good"), "B01"));
+        routes.get("/now", Handler.immediate(_ -> Response.text(200, "text/plain", "")));
+        HttpServer server = serve(routes, burst / 8);
+
+        var starved = new CompletableFuture<Void>();
+        threads.next().execute(starved::join);
+        var calls = new ArrayList<Wire>();
+        try {
+            while (calls.size() < burst) calls.add(get(server, "/now"));
+            threads.next().execute(() -> LockSupport.parkNanos(200_000_000));
+        } finally {
+            starved.complete(null);
+        }
+        for (Wire call : calls) assertEquals(200, call.answer().status());
+    }
+
     private HttpServer serve(Routes routes, int connections) {
         var limits = new HttpLimits(1 << 20, 1 << 30, 8 * connections, Duration.ofMinutes(1), Duration.ofMinutes(1));
-        var threads = resources.add(new IoThreads("http", 1));
         return resources.add(
                 new HttpServer(threads, new HttpSettings(FreePorts.next(), null), limits, routes, Long.MAX_VALUE));
     }

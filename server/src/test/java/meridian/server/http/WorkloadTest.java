@@ -83,13 +83,15 @@ class WorkloadTest {
     }
 
     @Test
-    void ofManyFilesAtOnceThereAreNoMoreThanCores() {
-        long begun = Stream.generate(workload::newShare)
-                .limit(30)
-                .filter(party -> party.tryStart(FILE, 0) != null)
-                .count();
-        assertEquals(3, begun);
+    void ofManyFilesAtOnceAColdServerBeginsOne() {
+        assertEquals(1, filesBegun());
         assertEquals(0, run(10_000, 1, 2).refused);
+    }
+
+    @Test
+    void andAWarmOneFewerThanItHasCores() {
+        run(600_000, 1, 2);
+        assertEquals(3, filesBegun());
     }
 
     @Test
@@ -98,6 +100,13 @@ class WorkloadTest {
         assertTrue(
                 Stream.generate(() -> hung.tryStart(FILE, 0) == null).limit(10).anyMatch(refused -> refused));
         assertEquals(0, run(10_000, 10, 20).refused);
+    }
+
+    private long filesBegun() {
+        return others.stream()
+                .map(_ -> workload.newShare().tryStart(FILE, nowMs * MILLI))
+                .filter(job -> job != null)
+                .count();
     }
 
     private Span run(int millis, int offeredEachMs, int servedEachMs) {
