@@ -10,6 +10,8 @@
 | Any other process was taken to have another disk | Its answer names its disk |
 | Java's `FileStore` takes two mounts of one file system, such as a container's volumes, for two | The device's number is compared. No test shows this one, since it needs a mount |
 
+**What failed.** Looking only beside the gateway's own data. `SdkMessagesTest` showed that a program which embeds one then misses its sandbox.
+
 **Not chosen.** A setting that `up` writes would outlive a sandbox that is moved, and be missing from older ones. Nodes could name their disks, but only after the switch, so returns in an upgraded sandbox would wait until then.
 
 **Cost.** A ledger on one disk whose folders a gateway cannot see, as in containers, gets `message_not_saved` until the receiver acknowledges. Two partitions of one device still count as two disks.

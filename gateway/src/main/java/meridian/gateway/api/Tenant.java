@@ -110,7 +110,7 @@ public final class Tenant {
                 "That the backup under way has yet to store",
                 bank,
                 () -> hosted.backupStatus().pendingBytes());
-        exchange = new ExchangeHost(hosted, saltKeys, this::translatorByBank);
+        exchange = new ExchangeHost(hosted, paymentKeyFile, saltKeys, this::translatorByBank);
         String runOut = "Messages that nobody acknowledged in seven days";
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "sent"), exchange::sentRunOut);
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "received"), exchange::receivedRunOut);

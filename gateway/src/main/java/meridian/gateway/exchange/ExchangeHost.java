@@ -58,7 +58,7 @@ public final class ExchangeHost implements AutoCloseable {
     private final AtomicLong receivedRunOut = new AtomicLong();
     private volatile boolean isClosed;
 
-    public ExchangeHost(HostedGateway hosted, SaltKeys keys, Supplier<Translator> translator) {
+    public ExchangeHost(HostedGateway hosted, Path paymentKey, SaltKeys keys, Supplier<Translator> translator) {
         gateway = hosted.gateway();
         Path data = hosted.dataFolder();
         this.keys = keys;
@@ -70,6 +70,7 @@ public final class ExchangeHost implements AutoCloseable {
         BackupSettings backups = hosted.backupSettings();
         var disk = new OwnDisk(
                 data,
+                paymentKey,
                 gateway.genesis().hash(),
                 () -> gateway.roster().nodes(Role.CORE).stream().map(Node::name).toList());
         shelf = new LetterShelf(

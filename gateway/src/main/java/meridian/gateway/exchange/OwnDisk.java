@@ -20,6 +20,7 @@ final class OwnDisk {
     private static final Duration LOOK = Duration.ofSeconds(1);
 
     private final Path data;
+    private final Path paymentKey;
     private final Hash ledger;
     private final Supplier<List<String>> members;
     private long nextLookNanos = System.nanoTime();
@@ -27,8 +28,9 @@ final class OwnDisk {
     private long name = Spool.UNNAMED;
 
     /// @param members gives the names of the present ones
-    OwnDisk(Path data, Hash ledger, Supplier<List<String>> members) {
+    OwnDisk(Path data, Path paymentKey, Hash ledger, Supplier<List<String>> members) {
         this.data = data.toAbsolutePath().normalize();
+        this.paymentKey = paymentKey.toAbsolutePath().normalize();
         this.ledger = ledger;
         this.members = members;
     }
@@ -59,8 +61,12 @@ final class OwnDisk {
         return name;
     }
 
-    /// A process's folder is named for it, so the member's differs from this one in one name.
+    /// A process's folder is named for it, so the member's differs from this one in one name. A program that
+    /// embeds a gateway has its data anywhere, but takes its key from the cluster's folder.
     private boolean holdsBlocksOf(String member) {
+        for (Path above = paymentKey.getParent(); above != null; above = above.getParent()) {
+            if (hasBlocks(above.resolve(member, "data"))) return true;
+        }
         Path own = data.getParent();
         for (Path named = own; own != null && named != null && named.getParent() != null; named = named.getParent()) {
             if (hasBlocks(named.resolveSibling(member).resolve(named.relativize(own)))) return true;

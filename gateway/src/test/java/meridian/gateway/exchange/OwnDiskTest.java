@@ -59,6 +59,6 @@ class OwnDiskTest {
 
     private OwnDisk diskOf(String process) throws IOException {
         Path data = Files.createDirectories(sandbox.resolve(process + "/data/B01"));
-        return new OwnDisk(data, LEDGER, () -> List.of("a", "b", "c", "d"));
+        return new OwnDisk(data, Path.of("/payment.key"), LEDGER, () -> List.of("a", "b", "c", "d"));
     }
 }
