@@ -62,7 +62,7 @@ public record SignedVerdict(Word word, TreePath path, Stamp stamp) implements Wr
         }
     }
 
-    static List<SignedVerdict> signAll(int payee, List<Word> words, SigningDomain domain, Signer signer) {
+    public static List<SignedVerdict> signAll(int payee, List<Word> words, SigningDomain domain, Signer signer) {
         Merkle tree = Merkle.of(
                 words.stream().map(word -> Merkle.leaf(word.encoded())).toList());
         var root = new Root(payee, new TreeRoot(words.size(), tree.root()));

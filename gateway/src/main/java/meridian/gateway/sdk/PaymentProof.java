@@ -38,7 +38,7 @@ import tools.jackson.databind.node.ObjectNode;
 ///
 /// @param status without its code if the payee rejected it and the file lacks the verdict, since the ledger hides
 ///     that. It is `PDNG` if the file has no salt and the id has paid the message's amount
-/// @param word null unless the file has the payee's signed verdict
+/// @param word null unless the file has the payee's signed verdict, and a payment was made in its time
 public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nullable Word word) {
     public static final String FORMAT = "meridian-payment/1";
 
@@ -137,14 +137,26 @@ public record PaymentProof(Verdict status, Receipt receipt, SignedVerdict.@Nulla
         }
         SignedVerdict.Word word = verdict == null ? null : verdict.word();
         if (status.detail().equals(BY_PAYEE)) status = Verdict.rejected(word == null ? "" : word.code(), BY_PAYEE);
+        // Another of the payer's gateways may have heard a later acceptance, so the file is not false.
+        if (word != null && status.equals(Verdict.PAID) && isAfter(receipt, word.payByMs())) {
+            lines.add("that acceptance had ended by the time of the transfer, so the file shows no consent to it");
+            word = null;
+        }
         lines.addFirst(headline(status, Json.text(shown, "bank")));
         lines.add(proven.statement());
         lines.addAll(shownMessage.caveats(
+                receipt.proof().bank(),
                 status.equals(Verdict.PAID) ? receipt : null,
                 seal,
                 verdict,
                 shown.path("to").asString("")));
         return new Verified<>(new PaymentProof(status, receipt, word), String.join("\n", lines));
+    }
+
+    private static boolean isAfter(Receipt paid, long timeMs) {
+        return paid.anchor().commit().timeMillis() > timeMs
+                && paid.operation() instanceof Operation.Transfer transfer
+                && transfer.deadlineMs() > timeMs;
     }
 
     private static String headline(Verdict status, String payer) {

@@ -169,7 +169,7 @@ record ProvenMessage(
     /// @param paid the receipt, if its transfer is this message's and has applied
     /// @param credited its account, as the receipt spells it
     List<String> caveats(
-            @Nullable Receipt paid, @Nullable Seal seal, @Nullable SignedVerdict verdict, String credited) {
+            int payer, @Nullable Receipt paid, @Nullable Seal seal, @Nullable SignedVerdict verdict, String credited) {
         var lines = new ArrayList<String>();
         Route route = payment.transaction().route();
         var router =
@@ -204,6 +204,10 @@ record ProvenMessage(
                 lines.add(
                         "this is no pacs.008, so the verdict is the gateway's own, and the bank's system was not asked");
         }
+        int namedPayer = router.bankOf(route.payerAgent());
+        if (namedPayer >= 0 && namedPayer != payer)
+            lines.add("the message names another bank as its payer, by the directory as it is now;"
+                    + " the file does not show what that bank did");
         if (hasOthers) lines.add("the file proves nothing of the document's other messages");
         if (hasSupplement) lines.add("the file proves nothing of the SplmtryData beside the transaction");
         return lines;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -229,6 +230,35 @@ class SdkMessagesTest {
             assertTrue(verify(proof).statement().startsWith("ACSC"));
             assertFalse(Json.text(proof, "message").contains("Note"));
         }
+    }
+
+    @Test
+    void anAcceptanceThatHadEndedIsNoConsentToTheTransfer() throws Exception {
+        var proof = (ObjectNode) settle("2.00", "").ofPayer;
+        assertFalse(verify(proof).statement().contains("had ended"));
+        var real = Reader.decode(Base64.getDecoder().decode(Json.text(proof, "verdict")), SignedVerdict::read)
+                .word();
+        var payeesKey = KeyFile.read(dir.resolve("cluster/banks/B02/payment.key"));
+        var lapsed = new SignedVerdict.Word(real.ref(), "", real.account(), 1);
+        saying(SignedVerdict.signAll(1, List.of(lapsed), verifier.epochs().domain(), payeesKey)
+                        .getFirst())
+                .accept(proof);
+
+        assertTrue(
+                verify(proof).statement().contains("had ended"), verify(proof).statement());
+        assertNull(verify(proof).value().word());
+    }
+
+    @Test
+    void aBanksOwnCancelDoesNotPassForTheRejectionOfAnothersMessage() throws Exception {
+        Settled rejected = settle("2.00", "AC04");
+        var proof = ((ObjectNode) rejected.ofPayee).put("salt", "");
+        assertFalse(verify(proof).statement().contains("as its payer"));
+        byte[] anothers = Drafts.payment(rejected.id, "B03-1", "B02-1", BigDecimal.TWO, "EUR", Instant.now());
+
+        String statement =
+                verify(proof.put("message", new String(anothers, UTF_8))).statement();
+        assertTrue(statement.contains("names another bank as its payer"), statement);
     }
 
     /// Offers 10.00, and uses its id for a plain transfer whose reference is made of the offer's seal.
