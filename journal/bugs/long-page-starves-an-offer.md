@@ -8,7 +8,7 @@
 
 **Fix.** With `--follow` it asks for a quarter of a second's work. The SDK's `inbox` takes a limit, as the HTTP call does. TypeScript's sizes its pages as the command does.
 
-**Still open.** That is not the only cause. With the fix, one such run paid two of the ten.
+With that alone, one such run paid two of the ten. Once [the payer held its bulks back](offers-ran-out-before-any-was-refused.md), one paid all ten.
 
 **Not chosen.** Sizing pages in the gateway. It cannot tell a slow system from one that sleeps between polls, which smaller pages would starve.
 

@@ -18,6 +18,8 @@
 
 The last row leaves a case. For its first seconds, a payee that answers one offer in 5 s says exactly what that other one says, and by then a held offer is too late for both.
 
+**Measured.** The earlier entry's driver, in one run on shared cores, got 107,240 paid and none rejected.
+
 **Cost.** A bulk of 256 takes three rounds of verdicts in place of one. A bulk to a silent payee leaves a second late. A payee whose verdicts take just under a second gets only some hundreds of a bulk within 7 s.
 
 **Test.** `SwampedPayeeTest`.

@@ -11,6 +11,7 @@ import java.util.SequencedSet;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.SystemVerdict;
+import meridian.protocol.flow.Budget;
 
 /// Finds the cases that a verdict may mean, among the open ones and the last that have ended.
 final class CaseNames {
@@ -19,15 +20,28 @@ final class CaseNames {
     private final Map<String, SequencedSet<Case>> byName = new HashMap<>();
     private final ArrayDeque<Case> ended = new ArrayDeque<>();
 
+    private final SpareRoom room;
+
+    CaseNames(Budget.Share heap) {
+        room = new SpareRoom(heap);
+    }
+
     void add(Case opened) {
         for (String name : namesOf(opened))
             byName.computeIfAbsent(name, _ -> LinkedHashSet.newLinkedHashSet(1)).add(opened);
     }
 
     void ended(Case over) {
-        if (over.isKnownToSystem()) ended.add(over);
-        else forget(over);
-        if (ended.size() > ENDED_KEPT) forget(ended.remove());
+        if (!over.isKnownToSystem()) {
+            forget(over);
+            return;
+        }
+        while (ended.size() >= ENDED_KEPT || room.isFull()) {
+            room.charge(-ended.getFirst().restWeight);
+            forget(ended.remove());
+        }
+        ended.add(over);
+        room.charge(over.restWeight);
     }
 
     /// Those that have the most telling of its names.

@@ -70,8 +70,9 @@ final class Desk implements Credits.Listener {
     private final Tray tray;
     private final Credits credits;
     private final Notary notary;
+    private final Reservations reservations;
     private final OfferReaders readers;
-    private final CaseNames names = new CaseNames();
+    private final CaseNames names;
     private final Map<Ticket.Ref, Case> open = new HashMap<>();
     private final Map<UUID, List<Case>> byId = new HashMap<>();
     private final NavigableSet<Case> byDeadline = new TreeSet<>(
@@ -118,7 +119,9 @@ final class Desk implements Credits.Listener {
         this.unreadable = unreadable;
         room = new Room(gateway, MAX_BYTES, heap);
         overdue = new Room(gateway, MAX_OVERDUE_BYTES, heap);
-        outcomes = new Outcomes(gateway, loop, tray, spool, this::isRetold);
+        outcomes = new Outcomes(gateway, loop, tray, spool, this::isRetold, heap);
+        names = new CaseNames(heap);
+        reservations = new Reservations(gateway, loop, credits);
         reviewedNanos = confirmedNanos = loop.nanoTime() - REVIEW_NANOS;
     }
 
@@ -211,6 +214,7 @@ final class Desk implements Credits.Listener {
         if (account != null) offer.account = account;
         tray.withdraw(offer.ticket.ref());
         answer(offer);
+        if (held.contains(offer) && inDoubt.add(offer)) review(offer);
     }
 
     /// Null while it may yet be paid, be it by a copy with a later deadline.
@@ -292,9 +296,10 @@ final class Desk implements Credits.Listener {
         }
         // Until the switch, another of the bank's gateways may be one that cannot read its ticket.
         if (offer.ticket.ref().isLong() && gateway.agents().fourth() == null) return;
-        // The system sees one offer of a payment at a time.
+        // The system sees one offer of a payment at a time, but may have had this one from another gateway.
+        boolean isChosen = offer.isAccepted() && !offer.needsNoVerdict();
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
-            if (offer.waitsFor(other)) {
+            if (offer.waitsFor(other) && !(isChosen && other.code == null)) {
                 inDoubt.remove(offer);
                 return;
             }
@@ -405,6 +410,9 @@ final class Desk implements Credits.Listener {
                 ? Credits.ID_REUSED
                 : Verdict.ofUnpaid(receipt, ticket.unsalted());
         Fate fate = Fate.unpaid(ticket, offer == null ? 0 : offer.amount, verdict, receipt.proof());
+        boolean mayBeReserved =
+                offer == null || offer.code == null || offer.isAccepted() || offer.reservation.isReserved();
+        if (mayBeReserved && ticket.deadlineMs() > nowMs()) reservations.release(ticket);
         if (offer == null) credits.remember(fate);
         else end(offer, fate);
     }

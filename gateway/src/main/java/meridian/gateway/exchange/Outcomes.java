@@ -11,6 +11,7 @@ import meridian.client.Feed;
 import meridian.client.Lineage;
 import meridian.client.ProvenPage;
 import meridian.client.core.Gateway;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Outcomes {
     private static final int MOST_HELD = 50_000;
     private static final int MOST_GAPS = 4096;
+
+    /// About what one takes, with its identifiers and its slot in the tray.
+    private static final int WEIGHT = 1024;
+
+    /// So many rejections are held however full the heap is.
+    private static final int LEAST_REJECTIONS = 4096;
 
     /// A gateway with no mark tells of the credits of this much time before, of which another may not have told.
     private static final long RETOLD_MS = Duration.ofMinutes(10).toMillis();
@@ -57,6 +64,7 @@ final class Outcomes {
     private final Tray tray;
     private final Spool spool;
     private final Lineage lineage;
+    private final SpareRoom room;
     private final Predicate<FeedEntry> isTold;
     private final NavigableSet<Place> heldCredits = new TreeSet<>();
     private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
@@ -72,12 +80,13 @@ final class Outcomes {
     private boolean isReading;
 
     /// @param isTold whether an entry that has been read before is a credit to tell of
-    Outcomes(Gateway gateway, Loop loop, Tray tray, Spool spool, Predicate<FeedEntry> isTold) {
+    Outcomes(Gateway gateway, Loop loop, Tray tray, Spool spool, Predicate<FeedEntry> isTold, Budget.Share heap) {
         this.gateway = gateway;
         this.loop = loop;
         this.tray = tray;
         this.spool = spool;
         this.isTold = isTold;
+        room = new SpareRoom(heap);
         lineage = gateway.lineage();
     }
 
@@ -119,13 +128,18 @@ final class Outcomes {
 
     /// Whether the system has left so many rejections unacknowledged that it must be shown no new offer.
     boolean isClogged() {
-        return held >= 2 * MOST_HELD;
+        return held >= 2 * MOST_HELD || (room.isFull() && held - heldCredits.size() >= LEAST_REJECTIONS);
+    }
+
+    private boolean isFull() {
+        return held >= MOST_HELD || room.isFull();
     }
 
     /// @param wasShown whether the system has had its offer from this gateway. If not, a rejection is only a copy
     void add(Delivery.Ended outcome, boolean wasShown) {
         boolean isCredit = outcome.fate().isCredit();
-        if (held < MOST_HELD || (wasShown && !isCredit)) {
+        if (isCredit && heldCredits.contains(Place.of(outcome.fate()))) return;
+        if (!isFull() || (wasShown && !isCredit)) {
             hold(outcome);
             isLastGapOpen &= !isCredit;
         } else if (isCredit) {
@@ -151,17 +165,19 @@ final class Outcomes {
     private void hold(Delivery.Ended outcome) {
         if (!tray.add(outcome, () -> taken(outcome.fate()))) return;
         held++;
+        room.charge(WEIGHT);
         if (outcome.fate().isCredit()) heldCredits.add(Place.of(outcome.fate()));
     }
 
     private void taken(Fate fate) {
         held--;
+        room.charge(-WEIGHT);
         if (fate.isCredit() && heldCredits.remove(Place.of(fate))) ticksToSave = 0;
         refill();
     }
 
     private void refill() {
-        if (isReading || gaps.isEmpty() || held > MOST_HELD / 2) return;
+        if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || room.isFull()) return;
         isReading = true;
         var _ = gateway.post()
                 .feed(gaps.getFirst().from.height, Feed.PRESENT, Credits.PAGE_TIMEOUT)
@@ -179,7 +195,7 @@ final class Outcomes {
         for (FeedEntry entry : page.entries(0)) {
             var place = new Place(entry.height(), entry.index());
             if (place.isBefore(gap.from)) continue;
-            if (held >= MOST_HELD || !place.isBefore(gap.until)) {
+            if (isFull() || !place.isBefore(gap.until)) {
                 rest = place;
                 break;
             }

@@ -3,6 +3,7 @@ package meridian.gateway.exchange;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,6 +26,8 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
     private static final int BYTES = 1 + Short.BYTES + 2 * Long.BYTES;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+    private static final long LOOK_NANOS = 250_000_000;
+
     /// How far one offer has come.
     static final class Progress {
         private int place = 1;
@@ -34,6 +37,8 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
 
         /// Who has that place, if that is known to be another offer.
         private @Nullable Holder holder;
+
+        private boolean isLooking;
 
         boolean isReserved() {
             return isReserved;
@@ -70,10 +75,37 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
                 || !offer.isCoveredBy(holder.amount)
                 || credits.readMs() > holder.deadlineMs
                 || credits.fatesOf(offer.ticket.id()).stream().anyMatch(fate -> fate.payer() == holder.payer);
-        if (!isHarmless) return false;
+        if (!isHarmless) {
+            if (!progress.isLooking) lookForRelease(offer, holder);
+            return false;
+        }
         progress.holder = null;
         progress.place++;
         return true;
+    }
+
+    /// Tells all of the bank's gateways, and their later lives, that an offer has ended unpaid before its deadline. The
+    /// feed does not show that, and only its ticket would make its payer say so.
+    void release(Ticket unpaid) {
+        if (gateway.agents().fourth() == null || credits.hasLapsed(unpaid)) return;
+        var _ = gateway.cancel(BookkeepingIds.ofRelease(unpaid.payer(), unpaid.id()), PATIENCE)
+                .whenComplete((answer, _) -> {
+                    if (answer == null || answer.status().isOpen()) loop.after(PATIENCE, () -> release(unpaid));
+                });
+    }
+
+    private void lookForRelease(Case offer, Holder holder) {
+        Progress progress = offer.reservation;
+        progress.isLooking = true;
+        var _ = gateway.lookup(BookkeepingIds.ofRelease(holder.payer, offer.ticket.id()), 0, PATIENCE)
+                .thenApply(found -> Optional.ofNullable(found.answer())
+                        .filter(used -> used.status() == Status.CANCELLED)
+                        .isPresent())
+                .whenComplete((isReleased, _) -> loop.post(() -> {
+                    if (isReleased != null && isReleased && holder.equals(progress.holder))
+                        progress.holder = Holder.NOBODY;
+                    loop.after(LOOK_NANOS, () -> progress.isLooking = false);
+                }));
     }
 
     /// Whether the feed may yet show a credit from before its reservation. One that is paid unasked reserves nothing.

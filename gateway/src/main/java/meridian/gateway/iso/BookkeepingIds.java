@@ -13,6 +13,11 @@ public final class BookkeepingIds {
                 Sha256.of("reservation/1", out -> out.text(payment.toString()).u32(place)));
     }
 
+    /// Is used once this payer's offer of this id is known to have ended unpaid.
+    public static UUID ofRelease(int payer, UUID offered) {
+        return Ids.derived(Sha256.of("released-offer/1", out -> out.u16(payer).text(offered.toString())));
+    }
+
     /// Is used once the message of this transfer is safe.
     public static UUID ofKeptMessage(UUID transfer) {
         return Ids.derived(Sha256.of("kept-message/1", out -> out.text(transfer.toString())));

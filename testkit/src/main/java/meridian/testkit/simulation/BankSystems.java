@@ -236,6 +236,8 @@ public final class BankSystems {
             Duration timeout,
             Consumer<Pacs002.Entry> then) {
         agreement.made(offer);
+        for (SimBank bank : consortium.banks())
+            marks.add(new Offer(bank.index(), BookkeepingIds.ofRelease(offer.payer(), offer.id())));
         marks.add(new Offer(offer.payer(), BookkeepingIds.ofKeptMessage(offer.id())));
         Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1).recast();
         var sent = posted.document().messages().getFirst().transactions().getFirst();

@@ -180,6 +180,20 @@ class HostileLettersTest {
         assertTrue(held > 0 && held < process.letters().totalBytes() / 4, held + " bytes are counted");
     }
 
+    @Test
+    void soDoThoseThatHaveEndedAndTheirOutcomesAndNoCreditIsLostToThat() {
+        var process = Heap.Budgets.of(16 << 20);
+        moveInto(process, PAYEE);
+        for (int amount = 1; amount <= 400; amount++) assertIsPaid(banks.offered(amount));
+        consortium.runFor(ofSeconds(30));
+        long withOutcomes = process.letters().heldBytes();
+
+        assertEquals(400, banks.take(banks.payee).size());
+        long held = process.letters().heldBytes();
+        assertTrue(0 < held && held < withOutcomes, held + " bytes are counted, and before " + withOutcomes);
+        assertTrue(withOutcomes <= process.letters().totalBytes() / 2, withOutcomes + " bytes are counted");
+    }
+
     private void moveInto(Heap.Budgets process, int bank) {
         consortium.bank(bank).gateway().shareHeap(process);
         banks.restart(consortium.bank(bank).gateway());

@@ -17,6 +17,7 @@ import meridian.gateway.exchange.Spool;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
@@ -171,6 +172,29 @@ class MessageLifeTest {
 
         spare.spool().moveTo(8);
         assertEquals(Verdict.PAID, banks.giveBack(original, 4));
+    }
+
+    @Test
+    void aMessageThatIsTakenWhileItsSenderIsSuspendedIsFinalOnceThatIsReinstated() {
+        Offer original = banks.paid(10);
+        payee.spool().shareWith(0);
+        assertEquals(NOT_SAVED, banks.giveBack(original, 4));
+        suspendPayee(true);
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+        suspendPayee(false);
+        consortium.runFor(ofSeconds(30));
+
+        assertEquals(Verdict.PAID, statusOfReturn(original));
+        assertEquals(List.of(), payee.spool().items(Spool.Side.PAID));
+    }
+
+    private void suspendPayee(boolean isSuspended) {
+        String name = consortium.roster().nameOfBank(PAYEE);
+        var others = consortium.roster().banks().stream()
+                .filter(bank -> !bank.name().equals(name))
+                .toList();
+        Plots.enact(consortium, consortium.node("standby-1"), new Change.SuspendBank(name, isSuspended), others);
+        consortium.runFor(ofSeconds(3));
     }
 
     @Test
