@@ -196,10 +196,10 @@ final class Examiner {
         return true;
     }
 
-    /// With f other signers it has an honest one, so no liar can invent it. A proposal counts without any, so one
-    /// vote for it will do, which has had to get in by itself.
+    /// With f other signers it has an honest one, so no liar can invent it. For a proposal or a NOTARIZE, one vote for
+    /// its block will do, which has had to get in by itself.
     private static boolean isShared(Signed<?> stray, List<Dossier> seats, Committee committee) {
-        if (stray.statement() instanceof Vote vote && vote.kind() == Vote.Kind.PROPOSE)
+        if (stray.statement() instanceof Vote vote && vote.kind() != Vote.Kind.FINALIZE)
             return seats.stream().anyMatch(seat -> seat.find(vote.as(Vote.Kind.NOTARIZE)) != null);
         long others = seats.stream()
                 .filter(seat -> seat.find(stray.statement()) != null)

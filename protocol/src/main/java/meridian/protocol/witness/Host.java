@@ -59,6 +59,16 @@ public interface Host {
         reader.accept(Records.NONE, _ -> null);
     }
 
+    default boolean keepsMinutes() {
+        return false;
+    }
+
+    /// Stores a page of what the witness has just heard, without making it wait. It is needed for some seconds.
+    default void keepMinutes(byte[] page) {}
+
+    /// Gives the reader, on any thread, the last pages of the host's earlier lives. It is called once.
+    default void withEarlierMinutes(Consumer<List<byte[]>> reader) {}
+
     /// Stores these votes for good, in place of the page's earlier ones.
     default void keepVotes(Page page, List<Signed<Vote>> votes) {}
 

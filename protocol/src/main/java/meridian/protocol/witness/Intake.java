@@ -125,6 +125,10 @@ final class Intake {
         return true;
     }
 
+    void compareWithStrays(Signed<?> signed) {
+        var _ = isKnownOrForged(signed);
+    }
+
     private boolean isKnownOrForged(Signed<?> signed) {
         Dossier dossier = dossiers.find(signed);
         if (dossier == null) return false;

@@ -19,6 +19,7 @@ import meridian.protocol.message.EvidenceMessage.Forked;
 import meridian.protocol.message.EvidenceMessage.Marks;
 import meridian.protocol.message.EvidenceMessage.Report;
 import meridian.protocol.message.EvidenceMessage.ResultDigest;
+import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
 import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
@@ -68,6 +69,7 @@ public final class Witness implements Receiver {
     private final Gossip gossip;
     private final Inquest inquest;
     private final Counterparts counterparts;
+    private final Minutes minutes;
 
     private final List<Commit> unreported = new ArrayList<>();
     private final Set<Peer> disputedLately = new HashSet<>();
@@ -89,7 +91,7 @@ public final class Witness implements Receiver {
         this.network = network;
         this.settings = settings;
         senders = new Senders(loop, members(epochs));
-        inbox = new Inbox(loop, settings, senders, this::reportIfUrgent);
+        inbox = new Inbox(loop, settings, senders, this::afterArrivals);
         window = new Window(settings, senders);
         dossiers = new Dossiers(settings.straysPerSecond());
         errands = new Errands(loop, host);
@@ -112,6 +114,7 @@ public final class Witness implements Receiver {
                 lastVotes,
                 this::spread);
         intake = new Intake(frontier, window, dossiers, charges, errands, this::hasten, loop.nanoTime());
+        minutes = new Minutes(loop, host, senders, intake, inbox);
         tracer = new Tracer(loop, window, dossiers, charges, errands, host);
         voteTracer = new VoteTracer(loop, frontier, window, dossiers, charges, lastVotes, errands, host);
         inquest = new Inquest(loop, frontier, window, charges, senders, errands, gossip, host);
@@ -125,6 +128,7 @@ public final class Witness implements Receiver {
         loop.every(RESULT_PERIOD, this::traceVotes);
         loop.every(RESULT_PERIOD, inquest::round);
         loop.every(SAVE_PERIOD, lastVotes::save);
+        loop.every(Minutes.REVIEW_PERIOD, minutes::review);
     }
 
     /// For a gateway, which reports to the committee.
@@ -171,6 +175,7 @@ public final class Witness implements Receiver {
     public void settled(Commit result, long view) {
         inbox.add(() -> {
             intake.settle(result, view, loop.nanoTime());
+            minutes.settled(result, view);
             inquest.settled(result);
             counterparts.settled(result, view);
             if (settings.reported() == Reported.EVERY) unreported.add(result);
@@ -237,11 +242,12 @@ public final class Witness implements Receiver {
     private Runnable filing(Peer from, Message message, List<Signed<?>> statements) {
         Proposal proposal =
                 message instanceof FoundBlock found ? found.proposal() : message instanceof Proposal it ? it : null;
-        if (proposal == null) return () -> file(statements, from);
+        if (message instanceof FollowMessage) return () -> file(statements, from);
+        if (proposal == null) return () -> noteAndFile(statements, from);
         Signed<Vote> signed = proposal.signed();
         CompactHeader header = proposal.header().compact();
         return () -> {
-            file(statements, from);
+            noteAndFile(statements, from);
             senders.charging(from, () -> parents.proposed(from, signed, header, loop.nanoTime()));
         };
     }
@@ -256,6 +262,11 @@ public final class Witness implements Receiver {
         inbox.add(() -> gossip.disconnected(peer));
     }
 
+    private void noteAndFile(List<Signed<?>> statements, Peer from) {
+        if (from instanceof Peer.Node node) minutes.note(node, statements);
+        file(statements, from);
+    }
+
     private void file(List<? extends Signed<?>> statements, @Nullable Peer from) {
         long nowNanos = loop.nanoTime();
         for (Signed<?> signed : statements) senders.charging(from, () -> intake.file(signed, from, nowNanos));
@@ -264,7 +275,7 @@ public final class Witness implements Receiver {
     }
 
     private void read(Peer from, EvidenceMessage message) {
-        file(message.statements(), from);
+        noteAndFile(message.statements(), from);
         switch (message) {
             case Report report -> senders.charging(from, () -> acknowledge(from, report));
             case Acknowledge(Marks upTo) -> gossip.acknowledged(from, upTo, loop.nanoTime());
@@ -322,7 +333,8 @@ public final class Witness implements Receiver {
         mustReportNow = true;
     }
 
-    private void reportIfUrgent() {
+    private void afterArrivals() {
+        minutes.hand();
         if (mustReportNow) gossip.flush(loop.nanoTime());
         mustReportNow = false;
     }

@@ -85,6 +85,7 @@ public final class Accountability implements Part {
     private final Surroundings around;
     private final Loop loop;
     private final CaseFiles files;
+    private final MinuteBook minutes;
     private final Alarms alarms;
     private final Witness witness;
     private final Platform platform;
@@ -109,6 +110,7 @@ public final class Accountability implements Part {
         loop = platform.loop("evidence");
         roster = genesis.roster();
         files = new CaseFiles(platform.disk());
+        minutes = new MinuteBook(platform);
         charges = List.copyOf(files.charges());
         List<LedgerFork> forks = files.forks();
         epochs = EpochChain.of(genesis, scheme);
@@ -265,6 +267,21 @@ public final class Accountability implements Part {
                 if (block != null) witness.recalled(block.commit(), block.certificate());
                 done.run();
             });
+        }
+
+        @Override
+        public boolean keepsMinutes() {
+            return true;
+        }
+
+        @Override
+        public void keepMinutes(byte[] page) {
+            minutes.keep(page);
+        }
+
+        @Override
+        public void withEarlierMinutes(Consumer<List<byte[]>> reader) {
+            minutes.withEarlier(reader);
         }
 
         @Override

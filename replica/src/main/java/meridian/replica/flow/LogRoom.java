@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.LogUsage;
 import meridian.protocol.roster.Roster;
@@ -31,10 +32,21 @@ public final class LogRoom {
     /// Far more than the ledger can add while a node has yet to measure its log again.
     private static final long SLACK_BYTES = 1L << 30;
 
+    /// The counts are stored whenever this much has been added, or this part of the room.
+    private static final long UNSTORED_BYTES = 64 << 20;
+
+    private static final int UNSTORED_PER_ROOM = 64;
+
+    /// What each bank had added by the block of that height and time.
+    public record Counts(long height, long timeMillis, List<Long> bytes) {}
+
     private final BitSet reported = new BitSet();
     private List<BankState> counted = List.of();
     private double[] addedBytes = {};
     private long countedMillis;
+    private long countedHeight;
+    private long recalledHeight = -1;
+    private long unstoredBytes;
     private long roomBytes = AMPLE;
     private @Nullable Roster roster;
 
@@ -50,14 +62,37 @@ public final class LogRoom {
         if (roomBytes == AMPLE) reported.clear();
     }
 
-    /// Takes the banks' states after a block. A count begins with what the ledger still holds against the bank.
-    void follow(List<BankState> banks, Roster next, long timeMillis) {
+    /// Goes on from the counts of an earlier life. Call it before the first block.
+    public void recall(Counts stored) {
+        addedBytes = stored.bytes().stream().mapToDouble(Long::doubleValue).toArray();
+        recalledHeight = stored.height();
+        countedMillis = stored.timeMillis();
+    }
+
+    /// The counts, if those last given are too far behind.
+    public Optional<Counts> dueForStoring() {
+        if (unstoredBytes <= Math.min(UNSTORED_BYTES, roomBytes / UNSTORED_PER_ROOM)) return Optional.empty();
+        unstoredBytes = 0;
+        return Optional.of(new Counts(
+                countedHeight,
+                countedMillis,
+                Arrays.stream(addedBytes).mapToObj(Math::round).toList()));
+    }
+
+    /// Takes the banks' states after a block. With no count recalled, one begins with what the ledger still holds
+    /// against the bank.
+    public void follow(List<BankState> banks, Roster next, long height, long timeMillis) {
         if (addedBytes.length < banks.size()) addedBytes = Arrays.copyOf(addedBytes, banks.size());
+        boolean isNews = recalledHeight < 0 || (height > recalledHeight && !counted.isEmpty());
         double kept = Math.clamp(1 - (timeMillis - countedMillis) / DAY_MILLIS, 0, 1);
-        for (int bank = 0; bank < banks.size(); bank++)
-            addedBytes[bank] = kept * addedBytes[bank] + newBytes(banks, bank, next, timeMillis);
+        for (int bank = 0; bank < banks.size(); bank++) {
+            long bytes = isNews ? newBytes(banks, bank, next, timeMillis) : 0;
+            addedBytes[bank] = kept * addedBytes[bank] + bytes;
+            unstoredBytes += bytes;
+        }
         counted = banks;
-        countedMillis = timeMillis;
+        countedHeight = height;
+        countedMillis = Math.max(countedMillis, timeMillis);
         roster = next;
     }
 

@@ -33,7 +33,7 @@ public final class LogShares {
     public void follow(List<BankState> banks, Roster roster, long timeMillis) {
         var known = new Known(List.copyOf(banks), roster, timeMillis);
         latest = known;
-        room.follow(known.banks, roster, timeMillis);
+
         for (int left = Math.min(REVIEWED_PER_BLOCK, banks.size()); left > 0; left--) {
             int bank = reviewed % banks.size();
             reviewed = bank + 1;

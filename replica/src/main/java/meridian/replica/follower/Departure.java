@@ -26,8 +26,8 @@ public final class Departure {
     public static final String KEY_UNCHECKED = "key-unchecked-since-epoch-";
 
     /// What is set aside.
-    public static final List<String> FOLDERS =
-            List.of("snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals", "lineage");
+    public static final List<String> FOLDERS = List.of(
+            "snapshots", "blocks", "backfill", "block-index", "sealed", "sealed-index", "annals", "lineage", "minutes");
 
     private static final String DONE = "left-for-epoch-";
     private static final System.Logger LOG = System.getLogger(Departure.class.getName());

@@ -74,6 +74,7 @@ public final class Ordering implements Part {
     private final PresentedDesk presentedDesk;
     private final ResultFeed feed;
     private final NodeState node;
+    private final StoredCounts counts;
     private final Succession succession = new Succession();
     private @Nullable Standing standing;
     private @Nullable Certificate<Commit> certificate;
@@ -106,6 +107,7 @@ public final class Ordering implements Part {
         var arrivals = new Arrivals(loop, settings.timing(), this::admitChecked, () -> loop.post(this::advance));
         node = NodeState.of(settings.timing(), arrivals);
         batches = node.batches();
+        counts = new StoredCounts(platform, node.shares().room());
         checks = new BatchChecks(platform, domain, arrivals);
         intake = new Intake(loop, batches, node.shares(), checks, this::handle);
         router = new Router(platform.network(), execution, sightings, forgeries, intake::mute);
@@ -344,6 +346,7 @@ public final class Ordering implements Part {
         standing = next;
         batches.ordered(new Heads(next.heads()));
         node.shares().follow(next.banks(), next.roster(), next.commit().timeMillis());
+        counts.follow(next);
         if (!rosterChanged) return;
         batches.retain(next::mayPay);
         intake.follow(next.roster());

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.LogUsage;
 import meridian.protocol.roster.Roster;
@@ -19,6 +20,22 @@ class LogRoomTest {
     private final Roster roster = Consortium.anyRoster();
     private final LogRoom room = new LogRoom();
     private List<BankState> banks = List.of(BankState.NEW, BankState.NEW);
+    private long height;
+
+    @Test
+    void aBlockThatIsReplayedAfterARestartCountsOnce() {
+        List<BankState> snapshot = banks;
+        add(GB, 0);
+        var restarted = new LogRoom();
+        restarted.recall(room.dueForStoring().orElseThrow());
+
+        restarted.follow(snapshot, roster, 0, 0);
+        restarted.follow(banks, roster, 1, 0);
+        assertEquals(Optional.empty(), restarted.dueForStoring());
+        restarted.follow(with(GB, 0), roster, 2, 0);
+        assertEquals(
+                List.of(2 * GB, 0L), restarted.dueForStoring().orElseThrow().bytes());
+    }
 
     @Test
     void theRoomIsThatOfAQuorumOfThoseThatAreThere() {
@@ -70,7 +87,7 @@ class LogRoomTest {
 
     private void add(long bytes, long timeMillis) {
         banks = with(bytes, timeMillis);
-        room.follow(banks, roster, timeMillis);
+        room.follow(banks, roster, ++height, timeMillis);
     }
 
     private List<BankState> with(long bytes, long timeMillis) {

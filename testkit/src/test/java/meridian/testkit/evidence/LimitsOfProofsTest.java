@@ -59,6 +59,20 @@ class LimitsOfProofsTest {
         assertEquals(List.of("core-3 two_blocks"), one.findings());
     }
 
+    /// Each block has one honest vote, which is fewer than f.
+    @Test
+    void norAVoteForABlockThatAnotherMemberVotedFor() {
+        decideUpTo(5);
+        for (int height = 7; height < 1000; height++) bothSee(new Vote(NOTARIZE, 1, 50, height, Hash.ZERO), 2);
+        var left = new Vote(NOTARIZE, 1, 52, 6, new Hash(1, 1, 1, 1));
+        var right = new Vote(NOTARIZE, 1, 52, 6, new Hash(2, 2, 2, 2));
+        one.sees(signed(left, 2), signed(left, 3));
+        two.sees(signed(right, 2), signed(right, 5));
+        world.pass(ofSeconds(30));
+
+        assertEquals(List.of("core-3 two_blocks"), one.findings());
+    }
+
     private void bothSee(Vote vote, int seat) {
         one.sees(signed(vote, seat));
         two.sees(signed(vote, seat));
@@ -112,7 +126,6 @@ class LimitsOfProofsTest {
     }
 
     @Test
-    @KnownBug("nobody is charged")
     void andOneThatFollowsAtOnce() {
         assertProvedAfterARestart(Duration.ofMillis(100));
     }
@@ -124,10 +137,11 @@ class LimitsOfProofsTest {
         one.cutOff = true;
         Party restarted = world.node("core-4", List.of(), "core-6");
         restarted.pages.putAll(one.pages);
+        restarted.earlierMinutes.addAll(one.minutes);
         restarted.witness.settled(result(5), 1);
         two.sees(signed(new Vote(NOTARIZE, 1, 52, 6, new Hash(2, 2, 2, 2)), 2));
         world.pass(ofSeconds(30));
 
-        ExpectedFailure.promise(() -> assertEquals(List.of("core-3 two_blocks"), two.findings(), "nobody is charged"));
+        assertEquals(List.of("core-3 two_blocks"), two.findings(), "nobody is charged");
     }
 }

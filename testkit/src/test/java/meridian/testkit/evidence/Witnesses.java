@@ -55,6 +55,8 @@ final class Witnesses {
         final List<BlockHeader> log = new ArrayList<>();
         final List<BlockHeader> unlogged = new ArrayList<>();
         final Map<Page, List<Signed<Vote>>> pages = new HashMap<>();
+        final List<byte[]> minutes = new ArrayList<>();
+        final List<byte[]> earlierMinutes = new ArrayList<>();
         final List<Peer.Node> audience;
         final Peer peer;
         final Witness witness;
@@ -123,6 +125,21 @@ final class Witnesses {
         @Override
         public void proved(Charge charge) {
             charges.add(charge);
+        }
+
+        @Override
+        public boolean keepsMinutes() {
+            return peer instanceof Peer.Node;
+        }
+
+        @Override
+        public void keepMinutes(byte[] page) {
+            minutes.add(page);
+        }
+
+        @Override
+        public void withEarlierMinutes(Consumer<List<byte[]>> reader) {
+            reader.accept(earlierMinutes);
         }
 
         @Override

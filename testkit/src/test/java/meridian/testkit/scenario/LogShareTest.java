@@ -3,7 +3,6 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -28,7 +27,6 @@ import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.vote.Vote;
 import meridian.replica.storage.RecordLog;
-import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -165,7 +163,6 @@ class LogShareTest {
     }
 
     @Test
-    @KnownBug("it has paid on")
     void aBankStaysHeldForTheDisksWhenTheMembersRestart() {
         var larger = new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, Parameter.BANK_BYTES_PER_DAY.byDefault());
         Plots.enact(consortium, consortium.leader(), larger, consortium.roster().banks());
@@ -180,7 +177,7 @@ class LogShareTest {
         Plots.assertServes(consortium);
         offer(batches);
 
-        promise(() -> assertTrue(storedBytes() <= stored + batchBytes, "it has paid on"));
+        assertTrue(storedBytes() <= stored + batchBytes, "it has paid on");
     }
 
     @Test
