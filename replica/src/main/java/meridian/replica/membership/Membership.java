@@ -322,8 +322,8 @@ public final class Membership implements Part {
                 watch.lagMillis(),
                 null));
         long wanted = Math.min(leaving.size(), SwapPlanner.mostAtOnce(now.state()));
-        Act.OfSeats swap =
-                planner.replace(leaving, ready, now.state(), now.next()).orElse(null);
+        Act.OfSeats swap = planner.replace(leaving, complaints, ready, now.state(), now.next())
+                .orElse(null);
         if (swap != null && (swap.seats().leaving().size() == wanted || roundsHeld++ >= ROUNDS_TO_GATHER))
             voice.offer(swap.toBytes(), now.roster());
         Duration overdue = TICK.multipliedBy(ticksWanting - TICKS_BEFORE_ALARM);
@@ -371,16 +371,24 @@ public final class Membership implements Part {
         Node node = roster.node(self);
         if (received.isEmpty() || node == null || !roster.isCandidate(node) || disk.isLogOverdue()) return;
         List<Peer.Node> audience = askers.toAnswer(received, roster, loop.nanoTime());
-        if (!audience.isEmpty()) attest(now, List.of(), audience);
+        List<Complaint> reasons = received.stream()
+                .flatMap(signed -> signed.statement().complaints().stream())
+                .toList();
+        if (!audience.isEmpty()) attest(now, List.of(), reasons, audience);
     }
 
     private void attest(Current now, List<Complaint> complaints, List<Peer.Node> audience) {
+        attest(now, complaints, complaints, audience);
+    }
+
+    /// @param reasons the complaints for which it attests, which for a standby are those of the members
+    private void attest(Current now, List<Complaint> complaints, List<Complaint> reasons, List<Peer.Node> audience) {
         PublicKey votingKey = keys.usable();
         if (votingKey == null) return;
         var statement = new Attestation(self, now.epoch(), voice.dateAfter(now.executed()), votingKey, complaints);
         Attestation.Signed signed = statement.signedBy(identity, domain);
         planner.add(signed);
-        if (SwapPlanner.isAVoterToLeave(now.roster())) resizing.sayPresent(now);
+        if (SwapPlanner.isAVoterToLeave(reasons, now.roster())) resizing.sayPresent(now);
         network.broadcast(audience, new MembershipMessage.Attested(signed));
     }
 

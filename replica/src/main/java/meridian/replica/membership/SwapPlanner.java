@@ -141,19 +141,26 @@ final class SwapPlanner {
     /// The first of these moves that the rules would now allow.
     Optional<Act.OfSeats> plan(List<Move> moves, MembershipState state, Moment now) {
         return moves.stream()
+                .filter(move -> keepsAQuorum(List.of(), move, state.roster()))
                 .flatMap(move -> actFor(Move.together(List.of(move)), state, now).stream())
                 .findFirst();
     }
 
     /// Replaces as many of these members as one act may, in this order.
-    Optional<Act.OfSeats> replace(List<String> leaving, List<String> standbys, MembershipState state, Moment now) {
+    Optional<Act.OfSeats> replace(
+            List<String> leaving,
+            List<Complaint> complaints,
+            List<String> standbys,
+            MembershipState state,
+            Moment now) {
         var choice = new SeatChoice(state, now);
         var moves = new ArrayList<Move>();
         Optional<Act.OfSeats> best = Optional.empty();
         for (String member : leaving) {
             if (moves.size() == mostAtOnce(state)) break;
+            boolean votes = stillVotes(member, complaints, state.roster());
             List<String> useful = standbys.stream()
-                    .filter(standby -> keepsAQuorum(moves, new Move(member, standby), state.roster()))
+                    .filter(standby -> !votes || keepsAQuorum(moves, new Move(member, standby), state.roster()))
                     .toList();
             Optional<Move> move = choice.replacement(member, useful, moves);
             if (move.isEmpty()) continue;
@@ -165,20 +172,22 @@ final class SwapPlanner {
         return best;
     }
 
-    /// Whether a member may not stay, though it has not cheated.
-    static boolean isAVoterToLeave(Roster roster) {
-        return roster.committee().members().stream().anyMatch(member -> leavesInGoodFaith(member.name(), roster));
+    /// Whether a member is to leave, though it votes and has not cheated.
+    static boolean isAVoterToLeave(List<Complaint> complaints, Roster roster) {
+        return roster.committee().members().stream().anyMatch(member -> stillVotes(member.name(), complaints, roster));
     }
 
-    private static boolean leavesInGoodFaith(String member, Roster roster) {
-        Node node = roster.requireNode(member);
-        return !roster.mayHoldSeat(node) && !roster.bank(node.bank()).barred();
+    private static boolean stillVotes(String leaver, List<Complaint> complaints, Roster roster) {
+        Node node = roster.requireNode(leaver);
+        if (!roster.mayHoldSeat(node)) return !roster.bank(node.bank()).barred();
+        return complaints.contains(new Complaint(leaver, Complaint.Reason.SLOW))
+                || complaints.contains(new Complaint(leaver, Complaint.Reason.CROWDED));
     }
 
     /// The quorum may need a leaver's vote. Then its successor must be able to vote, and be in touch with the rest. A
     /// liar that denies this does no more than if it did not attest.
     private boolean keepsAQuorum(List<Move> beside, Move move, Roster roster) {
-        if (!leavesInGoodFaith(move.leaving(), roster)) return true;
+
         Reseating seats =
                 Move.together(Stream.concat(beside.stream(), Stream.of(move)).toList());
         List<String> able = seats.appliedTo(roster.committee()).stream()

@@ -153,7 +153,7 @@ class ReseatTest {
         var planner = plannerWith(reseat(nodes(5, 6), NONE, nodes(1, 14)));
         assertEquals(
                 new Reseating(nodes(5, 6), List.of("node-11", "node-8")),
-                planner.replace(nodes(5, 6), nodes(8, 14), ledger.state, ledger.now)
+                planner.replace(nodes(5, 6), List.of(), nodes(8, 14), ledger.state, ledger.now)
                         .orElseThrow()
                         .seats());
 
@@ -188,7 +188,7 @@ class ReseatTest {
         ledger.assertRefused("needs version 3", ledger.approved(new Change.Resize(13), 10));
         assertTrue(
                 plannerWith(both)
-                                .replace(nodes(1, 2), nodes(8, 9), ledger.state, ledger.now)
+                                .replace(nodes(1, 2), List.of(), nodes(8, 9), ledger.state, ledger.now)
                                 .orElseThrow()
                         instanceof Act.Swap);
     }

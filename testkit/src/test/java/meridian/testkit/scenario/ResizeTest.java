@@ -2,6 +2,7 @@ package meridian.testkit.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.message.ConsensusMessage.OfferAct;
@@ -21,6 +23,7 @@ import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Role;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.membership.Membership;
+import meridian.testkit.KnownBug;
 import meridian.testkit.adversary.Whisperer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -142,6 +145,39 @@ class ResizeTest {
 
     @Test
     void aBankWhoseGatewayReachesNoNewcomerGoesOnPaying() {
+        Plots.assertServes(grownBeyondTheGatewaysReach());
+    }
+
+    @Test
+    void andReadsWhileItPays() {
+        var consortium = grownBeyondTheGatewaysReach();
+        var read = consortium
+                .bank(0)
+                .gateway()
+                .balance(consortium.bank(0).account(0).id(), 0);
+        consortium.runFor(ofMillis(300));
+        Plots.assertServes(consortium);
+        assertTrue(isAnswered(read, consortium));
+    }
+
+    @Test
+    @KnownBug("the read has no answer")
+    void andAlsoWhileItIsIdle() {
+        var consortium = grownBeyondTheGatewaysReach();
+        boolean isAnswered = isAnswered(
+                consortium
+                        .bank(0)
+                        .gateway()
+                        .balance(consortium.bank(0).account(0).id(), 0),
+                consortium);
+        promise(() -> assertTrue(isAnswered, "the read has no answer"));
+    }
+
+    private static boolean isAnswered(CompletableFuture<?> read, Consortium consortium) {
+        return consortium.runUntil(Plots.PROMISED, read::isDone) && !read.isCompletedExceptionally();
+    }
+
+    private static Consortium grownBeyondTheGatewaysReach() {
         var consortium = Simulation.withSeed(1).standbys(6).banks(1).start();
         var gateway = List.of(consortium.bank(0).gateway());
         consortium.network().cutOneWay(consortium.nodes(Role.STANDBY), gateway);
@@ -150,7 +186,7 @@ class ResizeTest {
         assertGoesOnWith(consortium, 10);
 
         assertEquals(10, consortium.committee().size());
-        Plots.assertServes(consortium);
+        return consortium;
     }
 
     /// After an act that it cannot read, a member of release 4.0.0 drops that sender's acts for 50 ms.

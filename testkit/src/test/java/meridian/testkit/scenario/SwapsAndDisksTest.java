@@ -6,8 +6,12 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.act.Change;
+import meridian.protocol.act.Complaint;
+import meridian.protocol.message.MembershipMessage;
+import meridian.protocol.roster.Location;
 import meridian.protocol.roster.Parameter;
 import meridian.replica.follower.FollowerSettings;
 import meridian.testkit.simulation.Consortium;
@@ -74,6 +78,49 @@ class SwapsAndDisksTest {
                         List.of(consortium.members().get(deaf)));
 
         assertGoesOnIfOneFailsAndOneRests(consortium);
+    }
+
+    /// The one that fails is not yet due to be replaced itself.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norIsASlowMemberThatTheQuorumNeedsReplacedByOne(int deaf) {
+        Consortium consortium = busy(Simulation.withSeed(1)
+                .cores(4)
+                .standbys(1)
+                .parameter(Parameter.SLOWNESS_MILLIS, 3000)
+                .parameter(Parameter.SILENCE_MILLIS, 60_000)
+                .parameter(Parameter.ABSENCE_MILLIS, 60_000));
+        List<SimNode> members = consortium.members();
+        consortium.network().cutOneWay(List.of(consortium.node("standby-1")), List.of(members.get(deaf)));
+        members.get(2).disk().steadySyncs(ofMillis(900));
+        failOnceItHasComplained(members.get(3), consortium);
+        consortium.runFor(ofSeconds(3));
+        Plots.assertServes(consortium);
+    }
+
+    @Test
+    void norACrowdedOne() {
+        Consortium consortium = Simulation.withSeed(1)
+                .cores(4)
+                .standbys(1)
+                .located(node -> new Location(node.equals("core-2") ? "core-1" : node))
+                .start();
+        consortium.network().cutOneWay(List.of(consortium.node("standby-1")), List.of(consortium.node("core-3")));
+        failOnceItHasComplained(consortium.node("core-4"), consortium);
+        consortium.runFor(ofSeconds(3));
+        Plots.assertServes(consortium);
+    }
+
+    private static void failOnceItHasComplained(SimNode member, Consortium consortium) {
+        var complaints = new ArrayList<Complaint>();
+        consortium.network().meter((message, _) -> {
+            if (message instanceof MembershipMessage.Attested(var signed)
+                    && signed.statement().node().equals(member.name()))
+                complaints.addAll(signed.statement().complaints());
+        });
+        consortium.within(ofSeconds(30)).await("a complaint", () -> !complaints.isEmpty());
+        consortium.runFor(ofMillis(5));
+        member.kill();
     }
 
     private static void assertGoesOnIfOneFailsAndOneRests(Consortium consortium) {

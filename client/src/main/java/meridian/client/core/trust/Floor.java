@@ -59,7 +59,7 @@ public final class Floor {
         IN_THE_BACKGROUND
     }
 
-    private record Waiter(long deadlineNanos, boolean isPatient, CompletableFuture<Long> floor) {}
+    private record Waiter(long sinceNanos, long deadlineNanos, boolean isPatient, CompletableFuture<Long> floor) {}
 
     /// @param reports each member's first since this poll, which is its lowest
     private record Round(long number, Map<String, Long> reports, List<Waiter> waiters) {
@@ -156,9 +156,14 @@ public final class Floor {
         var _ = confirm(loop.nanoTime() + FIRST_LOOK_NANOS);
     }
 
-    /// A batch that this life signed has been certified, and so after all that an earlier life returned.
-    public void ownBatchApplied() {
+    /// A batch that this life signed has been certified, and so after all that an earlier life returned. Its
+    /// height is above all that was certified before it was signed, which serves reads that no quorum answers.
+    public void ownBatchApplied(long signedNanos, long height) {
         hasCaughtUp = true;
+        if (waiting == 0) return;
+        long now = loop.nanoTime();
+        take(waiter -> signedNanos - waiter.sinceNanos > 0 && now - waiter.sinceNanos >= DOUBT_NANOS)
+                .forEach(waiter -> loop.post(() -> waiter.floor.complete(height)));
     }
 
     private CompletableFuture<Long> polled(long minHeight, boolean isPatient, long deadlineNanos) {
@@ -223,7 +228,7 @@ public final class Floor {
 
     private CompletableFuture<Long> confirm(boolean isPatient, long deadlineNanos) {
         if (waiting >= MAX_WAITING) return CompletableFuture.failedFuture(new UnavailableException("too many reads"));
-        var waiter = new Waiter(deadlineNanos, isPatient, new CompletableFuture<>());
+        var waiter = new Waiter(loop.nanoTime(), deadlineNanos, isPatient, new CompletableFuture<>());
         gathered.add(waiter);
         waiting++;
         if (rounds.size() < MAX_ROUNDS) planPoll();
@@ -349,11 +354,15 @@ public final class Floor {
     }
 
     private void fail(Predicate<Waiter> which, String cause) {
-        var failed = new ArrayList<Waiter>();
-        gathered.removeIf(waiter -> which.test(waiter) && failed.add(waiter));
-        rounds.forEach(round -> round.waiters.removeIf(waiter -> which.test(waiter) && failed.add(waiter)));
+        take(which).forEach(waiter -> waiter.floor.completeExceptionally(new UnavailableException(cause)));
+    }
+
+    private List<Waiter> take(Predicate<Waiter> which) {
+        var taken = new ArrayList<Waiter>();
+        gathered.removeIf(waiter -> which.test(waiter) && taken.add(waiter));
+        rounds.forEach(round -> round.waiters.removeIf(waiter -> which.test(waiter) && taken.add(waiter)));
         rounds.removeIf(round -> round.waiters.isEmpty());
-        waiting -= failed.size();
-        failed.forEach(waiter -> waiter.floor.completeExceptionally(new UnavailableException(cause)));
+        waiting -= taken.size();
+        return taken;
     }
 }

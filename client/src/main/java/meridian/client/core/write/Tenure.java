@@ -464,10 +464,11 @@ public final class Tenure implements BankChain.Listener {
             }
             Parcel landed = parcel;
             life.landed();
-            floor.ownBatchApplied();
+
             fitness.looked(parcel.signedNanos());
             chain.append(link, certificate, true, () -> indexed(life, landed));
             if (link.batch().header().isOpening()) life.opened(chain.marker().head());
+            floor.ownBatchApplied(parcel.signedNanos(), link.result().height());
         }
     }
 
