@@ -19,7 +19,10 @@ public final class Load {
     private static final int MAX_DOUBLINGS = 10;
 
     private final Timing timing;
-    private final Set<Peer.Node> congestedLeaders = new HashSet<>();
+    /// Those under whom a block was slow in the present congestion.
+    private final Set<Peer.Node> slowLeaders = new HashSet<>();
+
+    private Peer.@Nullable Node congestedLeader;
     private long congestedBytes = CONGESTED_BYTES;
     private @Nullable Long firstVotingNanos;
     private long lateNanos;
@@ -65,9 +68,14 @@ public final class Load {
     public void inFlight(long bytes, Peer.Node leader, long nowNanos) {
         if (bytes > CONGESTED_BYTES) halfFullNanos = nowNanos;
         if (bytes <= congestedBytes) return;
-        if (!isCongested(nowNanos)) congestedLeaders.clear();
-        congestedLeaders.add(leader);
+        if (!isCongested(nowNanos)) slowLeaders.clear();
+        congestedLeader = leader;
         congestedNanos = nowNanos;
+    }
+
+    /// A block has taken a good part of its time under this leader.
+    public void wasSlowUnder(Peer.Node leader, long nowNanos) {
+        if (isCongested(nowNanos)) slowLeaders.add(leader);
     }
 
     /// The time that this node loses by its own doing, which is never the leader's fault. Only real work can
@@ -108,10 +116,11 @@ public final class Load {
     }
 
     /// How much longer a block may take. Congestion that one leader has made buys it little, and real overload
-    /// outlasts every turn.
+    /// makes blocks slow in every turn.
     public long allowanceNanos(long nowNanos) {
         if (!isCongested(nowNanos)) return 0;
-        return timing.nanos(Span.LOAD_ALLOWANCE) << Math.min(congestedLeaders.size() - 1, MAX_DOUBLINGS);
+        int others = slowLeaders.size() - (slowLeaders.contains(congestedLeader) ? 1 : 0);
+        return timing.nanos(Span.LOAD_ALLOWANCE) << Math.min(others, MAX_DOUBLINGS);
     }
 
     private boolean isRecent(@Nullable Long nanos, long nowNanos) {

@@ -58,7 +58,9 @@ public final class Timeouts {
     /// quorum nor the load explains that.
     public void awaited(Peer.Node leader, long nanos, long nowNanos) {
         long netNanos = nanos - load.lagNanos(nowNanos);
-        if (netNanos > loaded(measuredNanos(), nowNanos)) waits.awaited(leader, netNanos, nowNanos);
+        long allowedNanos = loaded(measuredNanos(), nowNanos);
+        if (WAIT_MARGIN * nanos > allowedNanos) load.wasSlowUnder(leader, nowNanos);
+        if (netNanos > allowedNanos) waits.awaited(leader, netNanos, nowNanos);
     }
 
     /// What a block needs beyond the quickest quorum's time. That quorum may include liars who withhold votes,

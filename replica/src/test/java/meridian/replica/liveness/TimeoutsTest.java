@@ -57,7 +57,10 @@ class TimeoutsTest {
     }
 
     private void congestUnder(String... leaders) {
-        for (String leader : leaders) load.inFlight(1 << 20, new Peer.Node(leader), 0);
+        for (String leader : leaders) {
+            load.inFlight(1 << 20, new Peer.Node(leader), 0);
+            timeouts.awaited(new Peer.Node(leader), timeouts.blockNanos(0) / 2, 0);
+        }
     }
 
     private void change(int views) {

@@ -40,9 +40,14 @@ final class NationalLoad {
 
     /// @param siteByMember a letter for each member, in the order in which the genesis lists them
     NationalLoad(String siteByMember) {
+        this(siteByMember, 100);
+    }
+
+    /// @param distancePercent stretches or shrinks every delay
+    NationalLoad(String siteByMember, int distancePercent) {
         for (int i = 0; i < siteByMember.length(); i++) sites.put("core-" + (i + 1), siteByMember.charAt(i) - 'a');
         consortium = Simulation.withSeed(1)
-                .cores(13)
+                .cores(siteByMember.length())
                 .banks(SITES + 2)
                 .located(node -> new Location("site-" + siteOf(node)))
                 .found();
@@ -56,7 +61,7 @@ final class NationalLoad {
                         .network()
                         .delay(
                                 envelope -> roundTripMillis(envelope.from(), envelope.to()) == millis,
-                                ofMillis(millis).dividedBy(2)));
+                                ofMillis(millis).multipliedBy(distancePercent).dividedBy(200)));
         consortium.startAll();
         consortium.awaitService();
         giant = new Bulk(consortium.banks().getLast());
