@@ -186,3 +186,9 @@ We had blamed the saturated machine, but the benchmark's own process had run out
 sat at the limit and certified 83,000/s. With small banks keeping fewer files, the same drill used 12,700 and certified 199,000/s. The watcher then
 used 3.1 of its four cores and 10.5 GB, lagged 1.2 s at most, and proved a cheat in 0.2 s. On machines of their own, with the usual skew of
 accounts, two watchers took 1.9 and 2.4 cores. They began the measured minute 1.4 and 2.8 s behind, and ended it 0.3 and 0.5 s behind.
+
+## A cheat among 54 nodes on one machine
+
+`testkit/drills/one-machine cheat` ran at `a428febb` on an otherwise idle machine of 32 cores, with 54 nodes at 60,000 transfers/s. All 40 watchers had the proof within 2.2 s.
+Their audits lagged by up to 24 s. The machine was full, with 31.7 cores busy, and each watcher got 0.47 of one. So the lag is a shortage of cores, and
+the proof does not wait for it, since the evidence lane executes nothing.

@@ -48,8 +48,16 @@ nothing is sent or held. We take it for chance, drawn anew by the one more timer
 
 - With 90 MB left, members stopped before the bank was held, since the signing record filled a spare file of 64 MiB at once. No spare is now made unless sixteen
   times its size is free (`noSpareFileIsMadeOnADiskThatIsShort`). The real run was not repeated.
-- **Open.** The counts are in memory, so after members restart, a held bank gets half of the rest again. They need a file, or a place in the state.
-  `aBankStaysHeldForTheDisksWhenTheMembersRestart` is expected to fail.
+- The counts were in memory, so after members restarted, a held bank got half of the rest again. Each core and standby node now stores them (`StoredCounts`)
+  whenever 64 MiB, or a 64th of the room, has been added, which is the most that a restart forgives. A place in the state would have changed every proof of a bank.
+  A wiped member starts from nothing, and can do no more for the bank than a liar. `aBankStaysHeldForTheDisksWhenTheMembersRestart` failed before.
 
-**What no design removes.** History grows, and even empty blocks take room. A node whose disk is smaller than a quorum's still stops when that is
-full: holding banks for one member's disk would let one liar hold them all.
+**Why a node with a smaller disk still stops.** It has three courses once that is full, and the first two are worse:
+
+| Course | What follows |
+|---|---|
+| The others hold banks for its sake | Nobody can check its word, so one liar would hold every bank |
+| It drops blocks unasked | It has pledged them, and others prune on that pledge. With `prune` or an object store it does just that, safely |
+| It stops | It is one crashed node. Nothing is lost, and a standby takes its seat |
+
+So no bank can stop the ledger, which is the promise. No design keeps an endless history on a finite disk.

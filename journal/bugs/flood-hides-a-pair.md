@@ -23,7 +23,7 @@ have signed too is exempt: one of its signers is honest, so a liar cannot make m
 |---|---|
 | A pair that nobody else signed, inside a flood beyond the allowance | The signer shows n statements to one witness and n to another. Whether the two sets share a position is set disjointness, which takes traffic in proportion to n. The signer chooses n, up to the speed of its links |
 | A pair off the chain, over a minute apart and with a flood between | A witness that has seen n such statements must be able to match any of them, so it needs memory in proportion to n. A disk only moves the bound |
-| A statement whose only witness stops at once | It can stop between receiving and storing. Storing first would shorten the second, and not end it |
+| A statement whose only witness stops at once | It can stop between receiving and storing. That is now about 60 ms and a sync: see below |
 | Two proposals off the chain whose headers their signer keeps | An honest leader signs two that look the same, with headers between them that join the two |
 | One false COMMIT and no other | It is not two conflicting signatures. An honest node with a bad disk or memory signs the same |
 | An early certificate and a COMMIT certificate of the same 2f+1 liars | Take any one signer to be honest. It signs the OUTCOME. The other 2f lie in their NULLIFYs, and with f honest members open a view that drops the block. It then signs the COMMIT. A witness holds the same two certificates, so a proof against that signer would convict an honest member |
@@ -36,7 +36,7 @@ Two limits are choices and not necessities. A gateway could keep each member's l
 a restart could keep a FINALIZE whose block never became final. Either pair goes unproved only if its second half comes after the first is
 forgotten.
 
-`LimitsOfProofsTest` shows the first and the third row, in two cases that are expected to fail.
+`LimitsOfProofsTest` shows the first row, in a case that is expected to fail.
 
 ## The arguments, checked anew
 
@@ -48,5 +48,27 @@ It took an accomplice, whose disputes used up the five proposals a second that a
 A proposal is now exempt from the allowance once any member's vote for it has got in. Neither exemption asks any longer for a view near the last
 final one, since real views can fail for longer than that. `aFloodHidesNoProposalThatAnotherMemberVotedFor` failed before.
 
-Taking a flood's statements in another order, or passing on invented views at once, would make the two expected failures pass. Neither was built,
+A NOTARIZE is exempt in the same way, where it needed f other signers: a member could vote for both blocks of such a leader and hide that.
+`norAVoteForABlockThatAnotherMemberVotedFor` failed before. So a flood hides only votes for a block that no honest member backed, and
+FINALIZEs or OUTCOMEs that fewer than f others signed.
+
+Taking a flood's statements in another order, or passing on invented views at once, would make the expected failure pass. Neither was built,
 since the cheat would only choose other views.
+
+## The only witness restarts
+
+A witness needs up to a second to know a stray and pass it on, and kept it in memory meanwhile. It also lost a true vote whose rival another was about to report.
+
+**Fix.** A node appends what other nodes send it to a log (`Minutes`, `MinuteBook`), and syncs that at most every 50 ms on a loop of its own. Ten seconds into its next life, so as not to
+delay service, it files what it had not judged. What had agreed with a result is only compared with its peers' strays, or every restart would spread thousands.
+
+| Not chosen | Why |
+|---|---|
+| Storing only what looks like a stray | Either half may be the one that is lost |
+| Passing every statement on at once | Each vote would travel n times as often |
+| Syncing before a message is acted on | A sync more on each trip, and a node can still stop between its socket and its disk. That is a lost message, which no design proves |
+
+**Cost.** Up to 20 syncs a second on a member, for which nothing waits, and by arithmetic about 1 MB a second at full load. It was not timed.
+A gateway keeps no such log. Beyond 4,096 statements a second from a member, the rest are only in memory.
+
+**Tests.** `SoleWitnessTest` and `LimitsOfProofsTest.andOneThatFollowsAtOnce`, which all fail without it.

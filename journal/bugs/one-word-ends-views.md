@@ -35,3 +35,4 @@ a base from an honest member have it skipped for that long.
 `expired`, so the storm is possible until they and the liars are at most f together.
 
 **Tests.** `OneWordTest` and `LeftOutTest`. `LivenessTest.oneMemberDownDoesNotRaiseTheWaitForAsLongAsItIsDown` now passes with no view change for it.
+`LimitsOfViewsTest.aLiarThatStopsVotingAndSaysItIsLeftOutEndsNoView` shows the view that a liar can still end every 55 s, and is expected to fail.

@@ -32,3 +32,13 @@ Any five that stay end the wait, and so do the old five as soon as any sixth nod
 **Test.** `LimitsOfOrderingTest.aQuorumOfTheOldCommitteeEndsAnOutageInsideASwap`, which is expected to fail.
 
 **An independent check** found the argument sound. It does not show that the present window is the smallest.
+
+**Another attempt to refute it** looked at the first argument's weak point, that the write may be the leaver's, which no new quorum contains. Then the new quorums
+cannot tell before from after, so both kinds could go on before the write, and the same two groups fork. Two ways to shorten the window remain, and neither closes it:
+
+- New members could begin on the last block's finalization, a trip before its certificate. Every verifier would need a second kind of handover.
+- A leaver that is a proved cheat is one of the f liars, so the shared members include an honest one. That helps no swap of a crashed member.
+
+**Newcomers that missed the handover** were thought to wait out their quiet start of 12 s. On real processes they do not. Four seats became ten while the six newcomers
+were frozen, and all were killed. One old member and the six were started, and all six voted after 1.9 s, since a member that has the handover dials them.
+They would wait only if no such member returned.

@@ -17,3 +17,12 @@ certificate of all 3f+1 would cure it, at the price of the three trips whenever 
 **Why the cure was not built.** It would not give the 10 s. One of the 2f+1 that are up is the proved cheat, and under any protocol it stops the ledger by
 not voting. So the cure helps only where the cheat goes on to cooperate. It would change what every verifier accepts as an early certificate, and the rule for
 a view's base, and cost each transfer a trip whenever any one member is slow.
+
+**A third attempt to refute it** tried to keep the certificate of 3f votes.
+
+| Idea | Why it fails |
+|---|---|
+| Believe the proposer's own tip | It can have signed an OUTCOME for one branch and name the other |
+| Ask the gateways which certificate exists | The one that holds it may be down, and silence proves nothing |
+| Keep both blocks, one after the other | An OUTCOME signs a height and a result, and the second block would have neither |
+| Leave the proposer out of the 3f signers | Every other member must then be prompt, which is the cure above under another name |

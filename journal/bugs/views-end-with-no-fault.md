@@ -12,3 +12,9 @@ each of 39 runs, wherever in the turn that fell. But the cause given was `stalle
 of 250 ms, and its last block is the late one. That was not reproduced.
 
 **A wrong guess** was that the epoch's first leader had used up its turn in the epoch before. None of the 39 runs showed it.
+
+**Why neither is cured.** To a voter, late votes look the same as a leader that keeps its blocks from those members, and a pause the same as a dark site. So any
+time allowed for the first is given to the second. The worst liar already takes 0.92 s of the promised 1 s, and a dark leader must cost under 300 ms. Between the
+national sites, with one dark, two members' votes can become 80 ms later without ending a view, and 120 ms ends one.
+
+**Tests.** Two cases of `LimitsOfViewsTest`, which are expected to fail.
