@@ -8,6 +8,6 @@
 
 **Cost.** Fewer large files run at once, and a flagged file or a bulk of messages can get its 429 only after it has been read.
 
-**Not cured.** Nothing bounds the CPU time that admitted files need together. On crowded cores all can run out of time side by side, and are `PDNG`. A quiet bank paid throughout our runs, and all did within 4 s afterwards.
+The time that admitted files need together has [a bound of its own](work-runs-out-of-time-together.md).
 
 **Test.** `FullQueueTest.workCountsInTheBudget…`.

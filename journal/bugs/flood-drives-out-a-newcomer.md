@@ -6,8 +6,8 @@
 
 **Cause.** Until a connection has shown a token, it shares a bounded lobby with all others that have not.
 
-**What is cured.** A connection that has shown its token is out of the lobby, and so is safe. One from another address than the flood's is not driven out. Without TLS, one whose request comes with its first bytes is read
-before it can be closed.
+**What is cured.** A connection that has shown its token is out of the lobby, and so is safe. One from another address than the flood's is not driven out. Without TLS, one whose request comes with its first bytes is [read
+before it can be closed](newcomer-closed-unread.md).
 
 **Why the rest cannot be.** Let the flood send, from the newcomer's address, exactly what the newcomer has sent so far, which holds no secret yet. To the server they are then the same. It has files for a bounded
 number S of them, so of N it keeps the newcomer with a chance of S in N at best, and reads it after N/2 others on average. That holds for any rule, as long as the first bytes hold no secret.
@@ -20,7 +20,11 @@ number S of them, so of N it keeps the newcomer with a chance of S in N at best,
 | No state until the token has come | The kernel holds the socket then, in a queue that is bounded too |
 | A proof of work, or a cookie from an earlier answer | Ordinary clients do no work, and a cookie comes no sooner than the token |
 | Refusing newcomers while the lobby is full, in place of closing any | The flood then keeps every newcomer out |
+| Accepting no more until each has had a second | The flood then fills the kernel's queue, which drops every address's callers alike |
+| Closing at random, in place of the oldest | A slow newcomer gains a chance, and a prompt one loses its certainty |
+| Lending the lobby the banks' unused seats | It raises S fivefold at most, and the heap for handshakes with it |
 
-Three more readers tried to refute this, and could not. So it is in `docs/limits.md`.
+**What it takes.** The oldest goes first, so a newcomer stays until a flood from its address alone has opened 2,048 later ones, and 50 ms more. A process with under 41,000 files has fewer seats. If its token takes 100 ms to come,
+the flood needs about 40,000 connections a second. That is a flood of packets, which only the network in front can stop. So it is in `docs/limits.md`.
 
 **Test.** `LimitsOfFloodsTest` pins whom such a flood drives out, and whom not. `SharesTest` has the case of another address.

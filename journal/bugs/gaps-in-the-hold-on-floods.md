@@ -11,7 +11,6 @@
 **Cost.** A bank's burst of over about 500 KB now waits some milliseconds beside a neighbour that sends arrays, as it did beside one
 that sends single transfers. None of this was timed on real processes.
 
-**Left.** Calls through the SDK pass no door. They come from the program that hosts the gateways, which can pace its own banks. Their
-memory is bounded.
+Calls through the SDK were [a fourth gap](sdk-flood-not-held.md).
 
 **Tests.** The last three of `FloodTest`.
