@@ -296,6 +296,10 @@ final class Desk implements Credits.Listener {
         }
         // Until the switch, another of the bank's gateways may be one that cannot read its ticket.
         if (offer.ticket.ref().isLong() && gateway.agents().fourth() == null) return;
+        if (isTooLate(offer)) {
+            refuse(offer, TOO_LATE);
+            return;
+        }
         // The system sees one offer of a payment at a time, but may have had this one from another gateway.
         boolean isChosen = offer.isAccepted() && !offer.needsNoVerdict();
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
@@ -371,8 +375,12 @@ final class Desk implements Credits.Listener {
         answer(offer);
     }
 
+    private boolean isTooLate(Case offer) {
+        return credits.readMs() > notary.lastMsToPay(offer);
+    }
+
     private void answer(Case offer) {
-        if ((offer.code == null || offer.isAccepted()) && credits.readMs() > notary.lastMsToPay(offer)) {
+        if ((offer.code == null || offer.isAccepted()) && isTooLate(offer)) {
             refuse(offer, TOO_LATE);
             return;
         }

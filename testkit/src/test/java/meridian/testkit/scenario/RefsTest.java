@@ -213,6 +213,20 @@ class RefsTest {
         assertEquals(List.of("ACSC 5"), banks.take(banks.payee));
     }
 
+    /// Its system could otherwise take the rejection for that of a later copy.
+    @Test
+    void aPayeeHearsNothingOfAShortRefThatComesOverAMinuteAfterTheSwitch() {
+        String xml = lastingOffer();
+        banks.payee.kill();
+        banks.systems.send(banks.payer, offerOf(5), xml, ofMillis(1), _ -> {});
+        switchRules();
+        consortium.runFor(ofSeconds(60));
+        banks.restart(banks.payee);
+
+        assertEquals(Verdict.rejected("AB05", "rejected_by_payee"), banks.send(banks.payer, offerOf(5), xml));
+        assertEquals(List.of(), banks.take(banks.payee));
+    }
+
     @Test
     void aPayerThatWasPausedAcrossTheSwitchPaysWithALongSeal() {
         var _ = banks.paid(1);
