@@ -274,7 +274,10 @@ final class Credits {
             Fate credit = Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
             List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
             // A payer that signs without a gateway can use an id again, and must not change what was told of it.
-            if (known.stream().noneMatch(fate -> fate.payer() == credit.payer()))
+            // But a hold that has ousted an offer is still the id's first use.
+            if (known.stream()
+                    .noneMatch(fate -> fate.payer() == credit.payer()
+                            && (isTransfer || !fate.verdict().equals(ID_REUSED))))
                 changed.put(credit.id(), with(known, credit));
             else if (!known.contains(credit)) continue;
             listener.credited(credit, hasSeal && Seal.isAccepted(entry.reference()));

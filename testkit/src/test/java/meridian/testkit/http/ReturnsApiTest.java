@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -209,7 +210,25 @@ class ReturnsApiTest extends FollowUpsOverHttp {
 
     @Test
     void aPostedHoldIsReturned() throws Exception {
+        assertHoldIsReturned(randomUUID(), () -> true);
+    }
+
+    @Test
+    void soIsOneThatHasTakenTheIdOfAnOffer() throws Exception {
         UUID id = randomUUID();
+        String offer = withBothNames(id, "T18", 18, "2").replace("B03", "B01");
+        SmallLedger.await(
+                "the offer is made",
+                () -> ledger.asBank("B01", "/v1/messages?timeout_ms=50", offer)
+                        .text()
+                        .contains("under_way"));
+        String ticket = Json.text(next("B02", "pacs.008", id), "ticket");
+
+        assertHoldIsReturned(
+                id, () -> ledger.asBank("B02", "/v1/inbox/" + ticket, null).status() == 200);
+    }
+
+    private void assertHoldIsReturned(UUID id, Callable<Boolean> mayBePosted) throws Exception {
         String hold = "{'kind':'hold','id':'%s','from':'B01-18','to':'B02-18','amount':'1','expires_ms':%d}"
                 .formatted(id, System.currentTimeMillis() + 600_000);
         String posting = "{'kind':'post_hold','id':'%s','from':'B01-18','to':'B02-18','hold':'%s','amount':'1'}"
@@ -217,6 +236,7 @@ class ReturnsApiTest extends FollowUpsOverHttp {
         assertEquals(
                 "applied",
                 post("B01", "/v1/operations", hold.replace('\'', '"')).field("status"));
+        SmallLedger.await("it may be posted", mayBePosted);
         assertEquals(
                 "applied",
                 post("B02", "/v1/operations", posting.replace('\'', '"')).field("status"));
