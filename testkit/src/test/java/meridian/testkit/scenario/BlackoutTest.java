@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import meridian.client.GatewayState;
 import meridian.replica.follower.FollowerSettings;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
@@ -95,6 +96,25 @@ class BlackoutTest {
                 .map(bank -> bank.account(0).pay(bank.account(1), 1))
                 .toList()
                 .forEach(deadline::awaitCertificate);
+    }
+
+    /// A cold process with many banks reads what the members send this late.
+    @ParameterizedTest
+    @ValueSource(ints = {300, 600, 900})
+    void aGatewayOpensThoughItHearsEveryMemberLate(int lateMillis) {
+        Consortium consortium = Simulation.withSeed(1).cores(4).banks(2).start();
+        consortium.runFor(ofSeconds(2));
+        var bank = consortium.banks().getFirst();
+        consortium.hosts().forEach(Host::cutPower);
+
+        consortium.network().delay(sent -> sent.isTo(bank.gateway()), ofMillis(lateMillis));
+        consortium.hosts().forEach(Host::start);
+
+        consortium
+                .within(Plots.PROMISED)
+                .await(
+                        "its gateway to write",
+                        () -> bank.gateway().core().status().state() == GatewayState.WRITING);
     }
 
     /// On twelve shared cores, cold members took about 5 ms to replay each small block.

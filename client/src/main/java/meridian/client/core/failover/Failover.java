@@ -1,6 +1,8 @@
 package meridian.client.core.failover;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import meridian.client.core.trust.Backoff;
@@ -36,6 +38,9 @@ final class Failover {
     /// A writer takes a list in one step, during which it replies to nothing. This allows for code not yet compiled.
     private static final long NANOS_PER_OPERATION = 10_000;
 
+    /// About 4 s of them. A process that is short of CPU may send several before it reads the receipts of the first.
+    private static final int RECENT_PROBES = 8;
+
     private static final class Probe {
         final long serial;
         final Set<Peer.Node> receipts = new HashSet<>();
@@ -59,13 +64,13 @@ final class Failover {
     /// Gateways that take the bank from each other are both alive and both late, so a takeover gains nothing.
     private final Allowance duel = new Allowance(Duration.ofSeconds(3));
 
+    private final Deque<Probe> recent = new ArrayDeque<>();
     private long patienceNanos = patience.failed();
     private boolean isCalm = true;
     private boolean isOpening;
     private long openedNanos;
     private long takeoverNanos;
     private @Nullable Probe unanswered;
-    private @Nullable Probe latest;
     private @Nullable Probe lastStraw;
     private boolean knowsOfNoWriter;
     private boolean isStalled;
@@ -73,16 +78,22 @@ final class Failover {
     private long ledgerHeight;
     private int risesInStall;
 
-    /// The oldest probe that reached a quorum is the one to wait for. A later one may show that the writer has gone.
+    /// The oldest probe that reached a quorum is the one to wait for. Any recent one may show that there is no writer.
     void probed(long serial, long nowNanos) {
-        latest = new Probe(serial, nowNanos);
-        if (unanswered == null || unanswered.quorumAfterNanos < 0) unanswered = latest;
+        if (recent.size() == RECENT_PROBES) recent.removeFirst();
+        recent.add(new Probe(serial, nowNanos));
+        if (unanswered == null || unanswered.quorumAfterNanos < 0) unanswered = recent.getLast();
     }
 
     void receipt(Peer.Node member, long serial, boolean toWriter, Committee committee, long nowNanos) {
         if (unanswered == null) return;
-        Probe probe = unanswered.serial == serial ? unanswered : latest;
-        if (probe == null || probe.serial != serial || committee.seatOf(member.name()) == Committee.NO_SEAT) return;
+        Probe probe = unanswered.serial == serial
+                ? unanswered
+                : recent.stream()
+                        .filter(each -> each.serial == serial)
+                        .findFirst()
+                        .orElse(null);
+        if (probe == null || committee.seatOf(member.name()) == Committee.NO_SEAT) return;
         if (!probe.receipts.add(member)) return;
         if (probe.receipts.size() == committee.quorum()) probe.quorumAfterNanos = nowNanos - probe.sentNanos;
         if (!toWriter && ++probe.withoutWriter == committee.quorum()) knowsOfNoWriter = true;
@@ -97,6 +108,7 @@ final class Failover {
             wasLate(nowNanos - unanswered.sentNanos, nowNanos);
             unanswered = null;
         }
+        recent.removeIf(probe -> probe.serial <= serial);
         knowsOfNoWriter = false;
         if (stalled && !isStalled) stalledNanos = nowNanos;
         risesInStall = isStalled ? risesInStall + (height > ledgerHeight ? 1 : 0) : 0;
@@ -111,6 +123,7 @@ final class Failover {
 
     /// What was learnt so far is about another writer, or too old.
     void forget() {
+        recent.clear();
         unanswered = null;
         knowsOfNoWriter = false;
         isStalled = false;
@@ -126,8 +139,8 @@ final class Failover {
         }
         boolean isLeftBehind = isStalled && risesInStall >= RISES_IN_A_STALL;
         if (isLeftBehind && nowNanos - stalledNanos > STALL_NANOS + patienceNanos + cost.nanos(nowNanos)) return true;
-        if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         if (knowsOfNoWriter && isCalm) return true;
+        if (unanswered == null || unanswered.quorumAfterNanos < 0) return false;
         long allowedNanos = Math.max(patienceNanos, Math.max(lateness.nanos(nowNanos), cost.nanos(nowNanos)));
         allowedNanos = Math.max(allowedNanos, Math.max(leastNanos, duel.nanos(nowNanos)));
         allowedNanos += Math.min(handedOver, Submission.MAX_OPERATIONS) * NANOS_PER_OPERATION;
