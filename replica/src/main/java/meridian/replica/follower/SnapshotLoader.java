@@ -23,6 +23,11 @@ final class SnapshotLoader {
     private static final int CHUNKS_AT_ONCE = 1024;
     /// One thread reads and patches so many neighbours together.
     private static final int CHUNKS_IN_A_RUN = 16;
+    /// So many of a large state are read by one thread. More would only run cold code side by side, and keep the
+    /// compilers from the CPU.
+    private static final int CHUNKS_ALONE = 128;
+
+    private static final long LARGE_STATE_BYTES = 16 << 20;
 
     /// A state from which to replay the stored blocks.
     ///
@@ -95,7 +100,10 @@ final class SnapshotLoader {
 
     private void loadFrom(Load load, int first) {
         StoredState state = load.state();
-        int end = Math.min(first + CHUNKS_AT_ONCE, state.manifest().chunkCount());
+        boolean isCold = first < CHUNKS_ALONE && state.manifest().stateBytes() >= LARGE_STATE_BYTES;
+        int end = Math.min(
+                first + (isCold ? CHUNKS_IN_A_RUN : CHUNKS_AT_ONCE),
+                state.manifest().chunkCount());
         if (first == end) {
             Ledger ledger = load.assembler().finish(Parallel.of(platform));
             loaded.accept(new Base(
