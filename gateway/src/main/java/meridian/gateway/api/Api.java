@@ -64,6 +64,7 @@ public final class Api {
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Routes routes;
+    private final SlowStart slowStart = new SlowStart(System.nanoTime());
     private final List<String> banks;
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
     private final Map<String, String> whyNotOpen = new ConcurrentHashMap<>();
@@ -236,7 +237,11 @@ public final class Api {
             head.expectCopiesOfBody(copies);
             if (isRead || head.queryFlag("receipts")) head.weigh(WEIGHT_OF_PROOFS);
             if (parameters.contains("timeout_ms")) {
-                head.limitTime(new Request.TimeLimit(Call.timeoutOf(head, isRead), () -> hung(caller, isRead)));
+                Duration timeout = Call.timeoutOf(head, isRead);
+                head.limitTime(new Request.TimeLimit(timeout, () -> hung(caller, isRead)));
+                // One that waits for another could hold the room which that needs.
+                if (parameters.contains("after") && head.query("after") == null)
+                    head.waitAt(slowStart.gateFor(caller.tenant().gateway()::status, timeout));
             }
             Handler handler = request -> markedIfStale(new Call(caller, request), endpoint);
             if (isCostly) handler = Handler.costly(handler);

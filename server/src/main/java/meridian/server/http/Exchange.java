@@ -160,6 +160,7 @@ final class Exchange {
         if (takesTime()) startJob();
         work = run(channel, reads, patience, onStarted);
         work.whenComplete((response, failure) -> {
+            request.leaveItsGate();
             leaveDoor(failure == null);
             if (failure != null) answer.completeExceptionally(failure);
             else if (!answer.complete(response)) Overdue.discard(response, channel);
@@ -228,6 +229,7 @@ final class Exchange {
     private void startAtThePace(Runnable start, CompletableFuture<?> started, Duration longest) {
         long waitNanos = party.expansions().nanosUntilTokens(System.nanoTime());
         try {
+            if (waitNanos == 0) waitNanos = request.nanosAtItsGate(System.nanoTime());
             if (waitNanos == 0 && pass != null) waitNanos = pass.nanosToWait(System.nanoTime());
         } catch (HttpError refusal) {
             started.completeExceptionally(refusal);

@@ -53,6 +53,7 @@ public final class Request {
     private byte[] body = NO_BODY;
     private long arrivedNanos = System.nanoTime();
     private @Nullable TimeLimit timeLimit;
+    private @Nullable Gate gate;
 
     /// How long a caller will wait.
     ///
@@ -223,6 +224,19 @@ public final class Request {
     /// For a [Routes.Guard] to say how long the caller will wait, which includes any wait for a turn.
     public void limitTime(TimeLimit limit) {
         timeLimit = limit;
+    }
+
+    /// For a [Routes.Guard] to have a write wait before its handler, unless its body is small.
+    public void waitAt(Gate first) {
+        gate = first;
+    }
+
+    long nanosAtItsGate(long now) {
+        return gate == null ? 0 : gate.nanosToWait(body.length, now);
+    }
+
+    void leaveItsGate() {
+        if (gate != null) gate.leave();
     }
 
     /// What is left of a time that began when the whole request had come.

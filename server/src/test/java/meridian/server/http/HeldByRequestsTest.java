@@ -43,6 +43,21 @@ class HeldByRequestsTest {
     private final List<String> threads = new CopyOnWriteArrayList<>();
     private final List<Integer> sizes = new CopyOnWriteArrayList<>();
 
+    private final List<String> steps = new CopyOnWriteArrayList<>();
+
+    private final class SecondAsking implements Gate {
+        @Override
+        public long nanosToWait(int bodyBytes, long now) {
+            steps.add("asked " + bodyBytes);
+            return steps.size() == 1 ? 1000 : 0;
+        }
+
+        @Override
+        public void leave() {
+            steps.add("left");
+        }
+    }
+
     @BeforeEach
     void serve() {
         routes.add(
@@ -86,9 +101,23 @@ class HeldByRequestsTest {
                 return gate;
             });
         });
+        routes.add("POST", "/gated", head -> {
+            head.waitAt(new SecondAsking());
+            return Handler.immediate(_ -> {
+                steps.add("handled");
+                return OK;
+            });
+        });
         var limits = new HttpLimits(256 << 10, 0, 400, LONG, LONG);
         resources.add(new HttpServer(
                 resources.add(new IoThreads("sockets", 1)), new HttpSettings(address, null), limits, routes));
+    }
+
+    @Test
+    void aLargeWriteReachesItsHandlerOnlyOnceItsGateOpens() throws Exception {
+        assertEquals(200, status(send(request("/gated", "good", "", 20_000))));
+
+        assertEquals(List.of("asked 20000", "asked 20000", "handled", "left"), steps);
     }
 
     @Test

@@ -1,0 +1,87 @@
+package meridian.gateway.api;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import meridian.client.GatewayState;
+import meridian.client.GatewayStatus;
+import meridian.server.http.Gate;
+import meridian.server.http.HttpError;
+
+/// Lets the backlog of an outage into a process that has just started, a little at first. Cold code is many times
+/// slower, so all of it at once would hold up the members' loading, the other banks' openings and every small call.
+///
+/// A large write stays unparsed while its bank is opening. If one has had to wait for that, they then start one at a
+/// time, and each answer makes room for two. Any thread may call it. See `journal/ten-seconds.md`.
+final class SlowStart {
+    /// About 150 transfers.
+    static final int LARGE_BYTES = 16 << 10;
+
+    /// After this, callers get an answer for each transfer even if the ledger stays down.
+    static final Duration LENGTH = Duration.ofSeconds(10);
+
+    /// A caller must hear of an outage within 2 s, and one that heard at once would send again at once.
+    static final Duration WITHOUT_QUORUM = Duration.ofMillis(1500);
+
+    private static final long NAP_NANOS = 25_000_000;
+
+    private final long endNanos;
+    private boolean hasBacklog;
+    private int room = 1;
+
+    SlowStart(long now) {
+        endNanos = now + LENGTH.toNanos();
+    }
+
+    /// @param timeout the caller's, of which at most half is spent here
+    Gate gateFor(Supplier<GatewayStatus> bank, Duration timeout) {
+        return new Write(bank, timeout.toNanos() / 2);
+    }
+
+    private final class Write implements Gate {
+        private final Supplier<GatewayStatus> bank;
+        private final long patienceNanos;
+        private boolean hasAsked;
+        private long sinceNanos;
+        private volatile boolean holdsRoom;
+
+        Write(Supplier<GatewayStatus> bank, long patienceNanos) {
+            this.bank = bank;
+            this.patienceNanos = patienceNanos;
+        }
+
+        @Override
+        public long nanosToWait(int bodyBytes, long now) {
+            if (bodyBytes < LARGE_BYTES || now - endNanos >= 0 || holdsRoom) return 0;
+            GatewayStatus status = bank.get();
+            synchronized (SlowStart.this) {
+                if (!hasAsked) sinceNanos = now;
+                hasAsked = true;
+                return mayStart(status, now - sinceNanos) ? 0 : NAP_NANOS;
+            }
+        }
+
+        private boolean mayStart(GatewayStatus status, long waitedNanos) {
+            if (waitedNanos + NAP_NANOS >= patienceNanos) return true;
+            if (status.state() != GatewayState.OPENING) return !hasBacklog || takeRoom();
+            hasBacklog = true;
+            if (status.quorum() || waitedNanos < WITHOUT_QUORUM.toNanos()) return false;
+            throw new HttpError(
+                    503, "starting", "the gateway is starting and has no quorum yet; this request did nothing");
+        }
+
+        private boolean takeRoom() {
+            holdsRoom = room > 0;
+            if (holdsRoom) room--;
+            return holdsRoom;
+        }
+
+        @Override
+        public void leave() {
+            if (!holdsRoom) return;
+            synchronized (SlowStart.this) {
+                holdsRoom = false;
+                room += 2;
+            }
+        }
+    }
+}
