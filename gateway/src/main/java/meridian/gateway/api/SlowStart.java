@@ -17,7 +17,7 @@ final class SlowStart {
     static final int LARGE_BYTES = 16 << 10;
 
     /// After this, callers get an answer for each transfer even if the ledger stays down.
-    static final Duration LENGTH = Duration.ofSeconds(10);
+    static final Duration LENGTH = Duration.ofSeconds(15);
 
     /// A caller must hear of an outage within 2 s, and one that heard at once would send again at once.
     static final Duration WITHOUT_QUORUM = Duration.ofMillis(1500);

@@ -12,7 +12,7 @@ public final class LateOptimising {
     static final String SECONDS = "meridian.lateOptimisingSeconds";
 
     private static final System.Logger LOG = System.getLogger(LateOptimising.class.getName());
-    private static final long START_SECONDS = 8;
+    private static final long START_SECONDS = 20;
     private static final long FACTOR = 20;
 
     private record Threshold(String flag, long usual) {
