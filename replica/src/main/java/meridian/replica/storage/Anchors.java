@@ -42,17 +42,17 @@ public final class Anchors {
         }
     }
 
-    /// The highest stored certificate at or shortly below `height`.
+    /// The highest stored certificate at or below `height`, down to a gap. A node that was far behind has kept few.
     public static Optional<Certificate<Commit>> newest(BlockReader log, long height) {
-        return search(log, height, -1);
+        return search(log, height, -1, height);
     }
 
     private static Optional<Certificate<Commit>> nearest(BlockReader log, long height) {
-        return search(log, height, 1);
+        return search(log, height, 1, NEARBY_HEIGHTS);
     }
 
-    private static Optional<Certificate<Commit>> search(BlockReader log, long height, int step) {
-        for (int distance = 0; distance < NEARBY_HEIGHTS; distance++) {
+    private static Optional<Certificate<Commit>> search(BlockReader log, long height, int step, long heights) {
+        for (long distance = 0; distance < heights; distance++) {
             byte[] record = log.read(height + (long) step * distance);
             if (record == null) break;
             Certificate<Commit> certificate = StoredBlock.certificateIn(record);

@@ -17,11 +17,14 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage.Query;
 import meridian.protocol.message.ClientMessage.Reply;
 import meridian.protocol.message.ConsensusMessage;
+import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.FollowMessage.Blocks;
 import meridian.protocol.message.FollowMessage.Manifest;
 import meridian.protocol.message.FollowMessage.WantBlocks;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Question;
+import meridian.replica.storage.Anchors;
+import meridian.replica.storage.BlockReader;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,30 @@ class BehindTest {
                 .within(ofMillis(50))
                 .await("it to take batches again", () -> member.replica().wants(gateway, Lane.DATA));
         assertTrue(member.replica().isUrgent(peer, Lane.VOTES));
+    }
+
+    /// A node that is far behind keeps only the last certificate of each run, and may be killed just before that.
+    @Test
+    void itsNewestCertificateIsFoundBelowAWholeRunOfBlocksThatHaveNone() {
+        Consortium consortium = plan(35).start();
+        Stories.advance(consortium, 3);
+        var block = consortium.leader().replica().follower().blocks().block(1).orElseThrow();
+        byte[] bare = block.withCertificate(null).encoded();
+        var log = new BlockReader() {
+            @Override
+            public byte[] read(long height) {
+                return height == 1 ? block.encoded() : bare;
+            }
+
+            @Override
+            public long nextAbout(int topic, long height) {
+                return height;
+            }
+        };
+
+        assertEquals(
+                block.certificate(),
+                Anchors.newest(log, FollowMessage.MAX_RECORDS).orElseThrow());
     }
 
     @Test
