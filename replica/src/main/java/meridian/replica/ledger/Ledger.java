@@ -353,14 +353,14 @@ public final class Ledger {
             }
         }
         next = next.onDay(state.rules().day(), block.header().timeMillis());
-        state.adopt(next);
+        state.adopt(next, block.header().timeMillis());
 
         boolean isRooted = RootSchedule.isRooted(block, before.commit().timeMillis());
         BlockExecution.Sealed sealed = isRooted && (hashes || isInDoubt) ? execution.sealAndHash() : execution.seal();
         Hashed hashed = hashes || isInDoubt ? summarize(isRooted) : null;
         if (isInDoubt && !Objects.requireNonNull(hashed).summary().isIn(Objects.requireNonNull(known))) {
             next = Objects.requireNonNull(other);
-            state.adopt(next);
+            state.adopt(next, block.header().timeMillis());
             hashed = summarize(isRooted);
         }
 

@@ -83,9 +83,10 @@ final class State {
         batchCount++;
     }
 
-    void adopt(MembershipState next) {
+    void adopt(MembershipState next, long timeMillis) {
         if (next.hash().equals(membership.hash())) return;
         rules.waited(membership.waitedMillis(), next.waitedMillis());
+        if (membership.hasFourthRules()) rules.changeShares(membership.roster(), next.roster(), timeMillis);
         membership = next;
         bankNames = namesOf(next.roster());
         rules.coverBanks(bankNames.leaves());

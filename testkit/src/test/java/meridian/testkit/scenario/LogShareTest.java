@@ -119,8 +119,7 @@ class LogShareTest {
     /// Its bank has long been held, with over four times as much in the log as is left.
     @Test
     void aLeaderThatOrdersItsBatchesAllTheSameIsLeftBeforeTheDisksAreFull() {
-        var larger = new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, Parameter.BANK_BYTES_PER_DAY.byDefault());
-        Plots.enact(consortium, consortium.leader(), larger, consortium.roster().banks());
+        setShare(Parameter.BANK_BYTES_PER_DAY.byDefault());
         offer(batches(120));
         consortium.members().forEach(member -> member.disk().fillLeaving(storedBytes() / 5));
         // No pool takes them, so they must come after the block that names them.
@@ -164,8 +163,7 @@ class LogShareTest {
 
     @Test
     void aBankStaysHeldForTheDisksWhenTheMembersRestart() {
-        var larger = new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, Parameter.BANK_BYTES_PER_DAY.byDefault());
-        Plots.enact(consortium, consortium.leader(), larger, consortium.roster().banks());
+        setShare(Parameter.BANK_BYTES_PER_DAY.byDefault());
         consortium.members().forEach(member -> member.disk().fillLeaving(2 * SHARE_BYTES));
         consortium.runFor(ofMillis(500));
         List<Batch> batches = batches(30);
@@ -207,6 +205,25 @@ class LogShareTest {
 
         assertEquals(stored, storedBytes());
         assertStoredBelow(SHARE_BYTES + batchBytes);
+    }
+
+    @Test
+    void aLoweredShareDoesNotHoldABankForWhatHadComeBackBefore() {
+        setShare(Parameter.BANK_BYTES_PER_DAY.byDefault());
+        offer(batches(30));
+        consortium.runFor(ofSeconds(5));
+        long stored = storedBytes();
+        assertTrue(stored > SHARE_BYTES);
+
+        setShare(8 * SHARE_BYTES);
+        offer(batches(1));
+
+        assertEquals(stored + batchBytes, storedBytes());
+    }
+
+    private void setShare(long bytesPerDay) {
+        var change = new Change.SetParameter(Parameter.BANK_BYTES_PER_DAY, bytesPerDay);
+        Plots.enact(consortium, consortium.leader(), change, consortium.roster().banks());
     }
 
     private void orderItsBatchesByHand() {

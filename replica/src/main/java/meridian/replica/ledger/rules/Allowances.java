@@ -3,6 +3,7 @@ package meridian.replica.ledger.rules;
 import meridian.protocol.proof.BankState;
 import meridian.protocol.proof.BankState.Usage;
 import meridian.protocol.roster.Parameter;
+import meridian.protocol.roster.Roster;
 
 /// What each bank may still add to every node's memory, work and log.
 final class Allowances {
@@ -66,9 +67,13 @@ final class Allowances {
     /// Only counts, since a batch that execution refused would be stored too. Ordering keeps the bound.
     void countLogBytes(int bank, int bytes, Law law) {
         if (law.isFirstVersion()) return;
+        countLogBytes(bank, bytes, law.timeMs(), law.roster());
+    }
+
+    void countLogBytes(int bank, int bytes, long timeMillis, Roster roster) {
         BankState state = banks.get(bank);
         Usage used = state.usage();
-        var log = used.log().plus(bytes, law.timeMs(), law.roster().bytesPerDayOf(bank));
+        var log = used.log().plus(bytes, timeMillis, roster.bytesPerDayOf(bank));
         banks.set(bank, state.withUsage(new Usage(used.accountsOpened(), used.checksRestoredMs(), log)));
     }
 }

@@ -76,6 +76,14 @@ public final class Rules {
         if (toMillis > fromMillis) allowances.refill(fromMillis, toMillis);
     }
 
+    /// A share of the log that is lowered now must not slow what came back before.
+    public void changeShares(Roster before, Roster after, long timeMillis) {
+        for (int bank = 0; bank < banks.size(); bank++) {
+            if (after.bytesPerDayOf(bank) < before.bytesPerDayOf(bank))
+                allowances.countLogBytes(bank, 0, timeMillis, before);
+        }
+    }
+
     /// Finds where a batch's accounts lie, two hints for each operation. They speed [#apply] up and change no result.
     /// Several threads may call this at once, while nothing is being applied.
     public long[] locate(Batch batch) {
