@@ -3,8 +3,12 @@ package meridian.cli.consortium;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Optional;
 import meridian.cli.CommandFailure;
 import meridian.cli.PublicFiles;
@@ -15,6 +19,7 @@ import meridian.cli.layout.BankFolder;
 import meridian.node.NodeSettings;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Roster;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +27,28 @@ import org.jspecify.annotations.Nullable;
 /// blocks before the move, and the settings do not tell a moved node from one behind a proxy.
 public record LastMove(Cluster cluster, Entry node) {
     void note(Address to) throws IOException {
+        DurableFiles.delete(here());
         DurableFiles.replace(file(), (to + "\n").getBytes(UTF_8));
+    }
+
+    /// Refuses a folder that the node may have left behind. Only its operator can tell that from a new proxy.
+    public void requireHere(Roster known) throws IOException {
+        if (Files.exists(here())) return;
+        Node founding = cluster.genesis().roster().node(node.name());
+        Node listed = known.node(node.name());
+        var addresses = new ArrayList<Address>();
+        if (Files.exists(file())) addresses.add(address());
+        if (founding != null && listed != null) addresses.add(listed.address());
+        for (Address to : addresses) {
+            if ((founding != null && to.host().equals(founding.address().host())) || isOfThisMachine(to)) continue;
+            throw new CommandFailure(node.name() + " has moved to " + to + ", which is not this machine: run the"
+                    + " ceremony where its data is. If it does run here, create the file " + here());
+        }
+    }
+
+    private static boolean isOfThisMachine(Address address) throws IOException {
+        InetAddress host = new InetSocketAddress(address.host(), address.port()).getAddress();
+        return host != null && (host.isLoopbackAddress() || NetworkInterface.getByInetAddress(host) != null);
     }
 
     /// Where the others called the node before a move that is not noted yet.
@@ -139,6 +165,11 @@ public record LastMove(Cluster cluster, Entry node) {
     /// Where it listened before a ceremony finished its move.
     private Path halfway() {
         return file().resolveSibling("moving.listened");
+    }
+
+    /// The operator's word that the node's last move left it in this folder.
+    private Path here() {
+        return file().resolveSibling("moved.here");
     }
 
     private Path undone() {

@@ -50,6 +50,17 @@ final class Losses {
         Terminal.note("Going on although " + doubt);
     }
 
+    void reviewMisdated(List<String> banks) {
+        if (banks.isEmpty()) return;
+        String doubt = listed(banks) + " may hold a certificate from after a report that is dated too late";
+        if (!accepted) {
+            throw new CommandFailure(
+                    doubt
+                            + ": check the clocks, and have each of those banks report again, or go on with --void-lost-blocks");
+        }
+        Terminal.note("Going on although " + doubt);
+    }
+
     private static String listed(List<String> banks) {
         if (banks.size() <= MOST_NAMED) return String.join(", ", banks);
         return String.join(", ", banks.subList(0, MOST_NAMED)) + " and " + (banks.size() - MOST_NAMED) + " more";

@@ -22,6 +22,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.Startup;
 import meridian.cli.consortium.Approvals;
+import meridian.cli.consortium.LastMove;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.consortium.OwnNodes;
 import meridian.cli.restart.RestartFiles.PlanFile;
@@ -100,6 +101,9 @@ public final class RestartCommand extends CommandGroup {
         new Standstill(cluster).require();
         DurableFiles.createFolder(out);
         Roster known = OwnNodes.bestKnownRoster(cluster);
+        for (OwnBank bank : banks) {
+            for (Entry node : bank.nodes()) new LastMove(cluster, node).requireHere(known);
+        }
         Withdrawal.holdGateways(cluster, party.allBanks());
         for (OwnBank bank : banks) {
             if (abandons) Withdrawal.abandonBranch(bank);
@@ -107,6 +111,7 @@ public final class RestartCommand extends CommandGroup {
             Bank listed = known.bankNamed(bank.name());
             boolean hasVote = listed == null ? !bank.nodes().isEmpty() : Doubt.hasVote(listed);
             Report.Signed report = hasVote ? made : Withdrawal.redate(bank);
+            if (hasVote) new EarlierReports(bank).note(report.report(), out);
             var otherKeys = bank.approveWithEveryKey(report.report()).stream()
                     .filter(each -> !each.signature().equals(report.signature()))
                     .toList();
@@ -170,6 +175,7 @@ public final class RestartCommand extends CommandGroup {
                         given.stream().map(each -> each.under(roster, domain)).toList(),
                         Objects.requireNonNullElse(members, List.of()));
                 losses.review(plan, party.keysSince(plan).admitted());
+                losses.reviewMisdated(EarlierReports.misdatedIn(plan, party.allBanks()));
                 var countersignatures = given.stream().flatMap(each -> each.countersignatures(roster, domain));
                 file = new PlanFile(plan, List.of(), Votes.none(number, countersignatures.toList()));
             }

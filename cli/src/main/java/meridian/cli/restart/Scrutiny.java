@@ -28,6 +28,7 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             losses.requireProved(own.report(), plan);
         }
         losses.review(plan, party.keysSince(plan).admitted());
+        losses.reviewMisdated(EarlierReports.misdatedIn(plan, party.allBanks()));
         for (OwnBank bank : banks) losses.requireReached(bank, plan);
         // Even if the checks below fail, since a node may have to fetch the ledger first, or to serve it.
         try (var stopped = new StoppedNodes(party.dir.open())) {

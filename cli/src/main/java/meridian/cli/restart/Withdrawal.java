@@ -226,7 +226,7 @@ final class Withdrawal {
     }
 
     private static void forget(OwnBank bank) throws IOException {
-        for (String file : List.of(SEEN, SALVAGED, REPORT))
+        for (String file : List.of(SEEN, SALVAGED, REPORT, EarlierReports.FILE))
             DurableFiles.delete(bank.folder().resolve(file));
     }
 

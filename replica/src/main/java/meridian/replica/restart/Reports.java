@@ -27,7 +27,7 @@ import meridian.protocol.wire.MalformedException;
 /// The verified reports of one ceremony, and what follows from them.
 public final class Reports {
     /// Banks report after the ledger stopped, give or take their clocks.
-    private static final long CLOCK_SLACK_MILLIS = 60_000;
+    public static final long CLOCK_SLACK_MILLIS = 60_000;
 
     /// How far apart the reports of one ceremony may be, where the ledger cannot date them.
     private static final Duration GATHERING = Duration.ofDays(1);

@@ -1,0 +1,17 @@
+# A participant's fast clock let its cancelled report vouch for it
+
+**Found by** a model-run test of the operator's tools, as a lead from reading. The real commands then showed it, on a report that a test had dated ahead.
+
+**How it showed.** A participant reported before the governors, with its clock 50 s ahead. `restart plan` took that for its word on its books, and asked for no option. Had the bank cancelled and paid on, the plan could have voided those payments.
+
+**Cause.** A bank with no vote signs nothing but its report, so that must [follow the governors' reports](silent-participant-voided.md). Only the banks' own clocks gave the order.
+
+**Fix.** A governor notes the reports that are in the shared folder before its own. `plan` and `sign` ask about those, and about one dated over a minute ahead.
+
+**What is left.** A copy that reaches the planner by another way, and whose false date falls between the last governor's report and a minute after the plan. The cure is for the report to name the governors' reports. That takes a new version of the report, which 4.0.0 cannot read, and every participant would need all those files.
+
+**Not chosen.** Copying the last governor's date into the report. A lying governor could give the same date in two ceremonies.
+
+**Cost.** A participant whose clock is over a minute ahead must correct it and report again.
+
+**Tests.** `StaleReportsTest`. One case of `RestartSignaturesTest` is expected to fail.
