@@ -118,8 +118,9 @@ class OwnFloorTest {
         leaveTheStandbyBehind(() -> {
             writer.holdHeightsUntil(new CompletableFuture<>());
             for (int read = 0; read < 2; read++)
-                given.set(
-                        await(writer.balance(alice.id(), 0).handle((proof, _) -> proof == null ? 0 : proof.height())));
+                given.accumulateAndGet(
+                        await(writer.balance(alice.id(), 0).handle((proof, _) -> proof == null ? 0 : proof.height())),
+                        Math::max);
             writer.cutPower();
         });
         writer.start();

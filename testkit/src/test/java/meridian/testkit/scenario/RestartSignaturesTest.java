@@ -26,6 +26,8 @@ import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
@@ -136,8 +138,23 @@ class RestartSignaturesTest extends SevenBanks {
                 Doubt.of(plan, signers, List.of("Oak")).atLarge());
     }
 
+    /// The commands catch it if a governor has seen that report before its own, or its date is still to come.
     @Test
-    void aSuspendedGovernorVouchesForItsBooksAndHasNoVote() {
+    @KnownBug("its earlier report vouches")
+    void anEarlierReportDoesNotVouchForABankWithNoVoteWhoseClockIsAhead() {
+        var reports = new ArrayList<>(reportsOnceTheLastBankIsSuspended());
+        Report own = reports.removeLast().report();
+        consortium.runFor(ofSeconds(1));
+        reports.replaceAll(
+                each -> signed(each.report().offering(each.report().offers(), own.highestSeen(), nowMillis())));
+        reports.add(signed(own.offering(own.offers(), own.highestSeen(), own.timeMillis() + 2000)));
+
+        List<String> unheard =
+                Doubt.of(plan(honest, reports), List.of(), List.of()).unheard();
+        ExpectedFailure.promise(() -> assertEquals(List.of(own.bank()), unheard, "its earlier report vouches"));
+    }
+
+    private List<Report.Signed> reportsOnceTheLastBankIsSuspended() {
         consortium.runFor(ofSeconds(1));
         Plots.enact(
                 consortium,
@@ -146,10 +163,15 @@ class RestartSignaturesTest extends SevenBanks {
                 consortium.roster().banks());
         consortium.runFor(ofSeconds(1));
         consortium.hosts().forEach(Host::kill);
-        List<Report.Signed> reports = consortium.nodes().stream()
+        return consortium.nodes().stream()
                 .map(node -> report(node, _ -> newKey()))
                 .map(report -> signed(report.offering(report.offers(), OptionalLong.of(0), report.timeMillis())))
                 .toList();
+    }
+
+    @Test
+    void aSuspendedGovernorVouchesForItsBooksAndHasNoVote() {
+        List<Report.Signed> reports = reportsOnceTheLastBankIsSuspended();
         List<String> voters = consortium.roster().banks().stream()
                 .filter(bank -> !bank.suspended())
                 .map(Bank::name)
