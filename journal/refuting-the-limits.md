@@ -68,3 +68,21 @@ Another model-run review read the arguments that came with the later fixes. It t
 | [A node with a small disk stops](bugs/disk-fills.md) | Not refuted. Pruning by default would drop blocks that nobody has pledged. But f liars can make all go by the smallest honest member's disk |
 | A node that starts in an outage serves no `own_floor` read | A choice: it follows from the rule that a node catches up before it answers |
 | With every node on loopback, [the default backup folder counts as a second disk](bugs/final-on-one-disk.md) | A choice. One lost disk takes both copies there |
+
+## A third review
+
+It read the arguments that came after the second, and built nothing either.
+
+| Claim | Outcome |
+|---|---|
+| [No signature covers a balance](bugs/feed-at-an-early-height.md) at an early height whose block was large | **Refuted.** The early certificate covers that block's feed, and each entry has its account's balance afterwards. So the last rooted balance and the proven feed since give the answer. Only a proof for others would be a new form |
+| [An `own_floor` read goes back](bugs/own-floor-below-own-answer.md) on a wiped disk | **A choice.** That gateway sees that it has no stored height, and could refuse until it has reached a quorum. Only one that is new or wiped during an outage would pay for that |
+| The same on a rolled-back disk | **A choice, at a high price.** No gateway would serve such reads after starting in an outage. Nodes pay just that price |
+| [A copy of what 4.0.0 paid](bugs/copy-of-an-earlier-release.md) that has lost a text of its name | **A choice.** The two pasts are alike, but `PDNG` is true in both. With no UETR it has the usual way out. With one, only the end of the days that are searched would free it |
+| [The first offers to a very slow payee run out](bugs/offers-ran-out-before-any-was-refused.md) | A choice, as its argument says: bulks to a payee that thinks for long could be refused too |
+| [A member that has lost its key's record](bugs/stale-key-request.md) counts as down | Not refuted. Its peers cannot give back its votes, since the one that holds them may be down. But where only the link fails, between two file systems, writing the record twice would cure it |
+| [No view opens](bugs/two-branches-no-view.md) after a leader has signed two branches, and a receipt needs a quorum | Choices, as their arguments say |
+| [Late votes or a pause end a view](bugs/views-end-with-no-fault.md) | Not refuted. Asking the others whether they have the block takes the same slow path as their votes |
+| [A flood drives out a newcomer](bugs/flood-drives-out-a-newcomer.md) | Not refuted. Favouring an address that has shown a token fails, since the flood shares it |
+| A reservation keeps the true offer out until its deadline | Not refuted. The bank that holds it may still pay, and only that bank can cancel its id |
+| A restarted member falls behind above 1,000,000 transfers a second | **A choice.** The bound on what peers send is ours, and banks could be slowed instead |
