@@ -6,8 +6,10 @@
 
 **Cause.** The check verified the newest certificate of each unbroken stretch, and so nothing if the stretch had none.
 
-**Fix.** The last block of each stretch must follow from a certificate.
+**Fix.** The check names the blocks of each stretch that follow from no certificate, and a restore writes the block log anew without them.
 
-**Cost.** An honest node whose log has a gap just after a block with no certificate of its own may not be backed up until it has filled the gap, and an earlier backup of such a log is refused.
+**A fix that failed.** The first refused such a backup. A model-run test of the operator's tools then showed that a follower which is catching up has such blocks at its end, so sound backups of 4.0.0 were refused.
 
-**Test.** `RestoreCommandsTest.aMadeUpBlockBelowAGapMakesABackupUnsound`, which failed before.
+**Cost.** That restore needs room for the block log twice.
+
+**Tests.** `RestoreCommandsTest.aMadeUpBlockBelowAGapIsNotRestored` and `aNodeThatWasCatchingUp…`. The second failed under the first fix.

@@ -8,4 +8,6 @@
 
 **Fix.** `move` and `rotate-node-key` finish that restart first.
 
+**A move after a killed change of key** overwrote the note by which the node finds its new key. The same test named that as a lead. A move now asks for that command to be finished first (`aMoveDoesNotOverwriteAnUnfinishedChangeOfKey`, which failed before). A change of key does not wait for a move, since a stolen key must be replaceable. Running the move again mends that case.
+
 **Test.** `TroubledChangesTest.aRunThatFollowsOneKilledInItsRestartStartsTheNodeFirst`, which failed before.

@@ -10,6 +10,8 @@
 
 A model-run test of that fix once saw the ledger stay down after such a fault at all members' start, since they had loaded their states without those blocks. A node that has got no further, and can read them again, now stops with that cause, and its next start has them. `DiskTest.aNodeThatStandsStill…` failed before.
 
+A later model-run test found two more ways. One block from a standby that lagged counted as getting further, for good. And failing reads of the handovers made members delete their sound snapshots, as of an unknown epoch. `BetterStart` now watches both kinds of file, and asks whether the node stands still now. A snapshot waits for handovers that could not be read. `DiskTest.handoversThatCannotBeRead…` and the second case of `aNodeThatStandsStill…` failed before.
+
 **Not chosen.** Holding up the pruning while such blocks are missing. If no node has them, every disk would fill.
 
 **Cost.** The operator deletes the files that were set aside.

@@ -19,6 +19,7 @@ import meridian.cli.Progress;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.Writer;
+import meridian.replica.storage.RepairableFolder;
 import meridian.replica.storage.SnapshotStore;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderLock;
@@ -152,7 +153,7 @@ record Backup(
             List<String> names = entries.filter(Files::isRegularFile)
                     .map(file -> data.relativize(file).toString())
                     .filter(name -> FILE.matcher(name).matches() && !OF_THIS_NODE_ALONE.contains(name))
-                    .filter(name -> !isDraft(part, name))
+                    .filter(name -> !isDraft(part, name) && !name.contains("/" + RepairableFolder.SET_ASIDE))
                     .sorted()
                     .toList();
             return part.equals(SnapshotStore.FOLDER) ? newestSnapshotAmong(names) : names;

@@ -3,7 +3,9 @@ package meridian.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.logging.Level;
@@ -11,6 +13,7 @@ import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import meridian.cli.CommandFailure;
 import meridian.cli.Progress;
+import meridian.cli.Terminal;
 import meridian.node.NodeSettings;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
@@ -33,21 +36,25 @@ import org.jspecify.annotations.Nullable;
 
 /// Checks a backup by starting a node's own pipeline on it, with no network. That checks the snapshot against its
 /// certificate and replays the later blocks up to the last certificate. Every block in it, with its outcomes, must
-/// follow from a certificate too, since the backup may be another bank's.
+/// follow from a certificate too, or is named as [unproven][UnprovenBlocks].
 final class BackupCheck {
     private static final int PAGE_BYTES = 8 << 20;
     /// Held here because the logging framework forgets the level of a logger that nobody holds.
     private static final Logger PIPELINE = Logger.getLogger("meridian.replica");
 
+    /// @param unproven the blocks that no certificate in the backup vouches for
+    record Found(String contents, List<HeightRange> unproven) {}
+
     private final Backup backup;
-    private final CompletableFuture<String> summary = new CompletableFuture<>();
+    private final CompletableFuture<Found> summary = new CompletableFuture<>();
+    private final List<HeightRange> unproven = new ArrayList<>();
 
     private BackupCheck(Backup backup) {
         this.backup = backup;
     }
 
     /// Says what a sound backup holds, and fails with the first fault otherwise.
-    static String run(Backup backup, Genesis genesis, NodeSettings settings) throws IOException {
+    static Found run(Backup backup, Genesis genesis, NodeSettings settings) throws IOException {
         PIPELINE.setLevel(Level.WARNING);
         var check = new BackupCheck(backup);
         try (var files = new UnchangedFolder(backup.folder(), backup.files());
@@ -59,7 +66,11 @@ final class BackupCheck {
                     settings.name(),
                     FollowerSettings.defaults(),
                     () -> check.openingIn(settings.openingBalances())));
-            return check.summary.join();
+            Found found = check.summary.join();
+            for (HeightRange range : found.unproven())
+                Terminal.note("No certificate in it covers blocks " + range.first() + " to " + range.last()
+                        + ", so a restore leaves them out");
+            return found;
         } catch (CompletionException e) {
             throw e.getCause() instanceof CommandFailure failure ? failure : e;
         }
@@ -85,7 +96,7 @@ final class BackupCheck {
                         List<HeightRange> ranges = store.holdings().ranges();
                         follower.archive().loop().post(() -> {
                             ranges.forEach(range -> prove(follower, range));
-                            summary.complete(found);
+                            summary.complete(new Found(found, List.copyOf(unproven)));
                         });
                     } catch (MalformedException e) {
                         fail(String.valueOf(e.getMessage()));
@@ -129,7 +140,9 @@ final class BackupCheck {
         var progress = new Progress();
         var history = new OneHistory();
         Commit last = null;
-        long height = range.first();
+        Commit certified = null;
+        long first = range.first();
+        long height = first;
         try {
             for (; height <= range.last(); height++) {
                 StoredBlock block = follower.archive().chain().block(height).orElse(null);
@@ -138,11 +151,13 @@ final class BackupCheck {
                 } else {
                     progress.report(() -> "Proving block " + block.height());
                     history.add(block.withProvenResults());
+                    if (last == null) first = height;
                     last = block.commit();
+                    if (block.certificate() != null) certified = last;
                 }
                 if (last != null && (block == null || height == range.last())) {
-                    requireCertified(follower, last);
-                    last = null;
+                    proveStretch(follower, first, certified, last);
+                    last = certified = null;
                 }
             }
         } catch (MalformedException e) {
@@ -150,13 +165,24 @@ final class BackupCheck {
         }
     }
 
-    private static void requireCertified(Follower follower, Commit result) {
-        Anchor anchor = follower.archive()
+    /// @param certified the last of these blocks that has a certificate of its own
+    private void proveStretch(Follower follower, long first, @Nullable Commit certified, Commit last) {
+        if (isCertified(follower, last)) return;
+        var tail = new HeightRange(certified == null ? first : certified.height() + 1, last.height());
+        MalformedException.require(
+                (certified == null || isCertified(follower, certified))
+                        && tail.without(follower.blocks().log().ranges()).isEmpty(),
+                "no certificate in it vouches for these blocks");
+        unproven.add(tail);
+    }
+
+    private static boolean isCertified(Follower follower, Commit result) {
+        Optional<Anchor> anchor = follower.archive()
                 .chain()
                 .anchor(result.height())
-                .filter(found -> found.isLinked() && found.commit().equals(result))
-                .orElseThrow(() -> new MalformedException("no certificate in it vouches for the blocks below a gap"));
-        follower.epochs().verify(anchor.certificate());
+                .filter(found -> found.isLinked() && found.commit().equals(result));
+        anchor.ifPresent(found -> follower.epochs().verify(found.certificate()));
+        return anchor.isPresent();
     }
 
     private static void readEveryBlock(BlockStore store, List<HeightRange> ranges) {

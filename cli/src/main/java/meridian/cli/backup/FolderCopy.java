@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import meridian.cli.Progress;
+import meridian.replica.storage.BlockLog;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -79,12 +80,24 @@ final class FolderCopy {
             // The node cuts a file down after deleting it, unless it is locked.
             try (var held = FileChannel.open(source);
                     var _ = held.lock(0, Long.MAX_VALUE, true)) {
-                DurableFiles.copy(source, copy);
+                if (BlockLog.FOLDERS.contains(String.valueOf(Path.of(file).getParent())))
+                    ReadableSectors.copy(held, copy);
+                else copyWhole(source, copy);
             }
             Files.setLastModifiedTime(copy, changed);
         }
         files.add(file);
         return true;
+    }
+
+    private static void copyWhole(Path source, Path copy) throws IOException {
+        try {
+            DurableFiles.copy(source, copy);
+        } catch (FileSystemException named) {
+            throw named;
+        } catch (IOException e) {
+            throw new IOException("cannot copy " + source + " to " + copy + ": " + e.getMessage(), e);
+        }
     }
 
     /// False where it cannot be done, as across file systems.

@@ -26,7 +26,7 @@ final class NodeBackups {
     static String make(NodeSettings node, Genesis genesis, Path folder, @Nullable Backup earlier) throws IOException {
         try (var draft = DraftFolder.of(folder)) {
             Backup backup = Backup.make(node.data(), draft.path(), earlier);
-            String contents = BackupCheck.run(backup, genesis, node);
+            String contents = BackupCheck.run(backup, genesis, node).contents();
             backup.seal(genesis.hash(), node.name(), contents);
             draft.publish();
             return contents;
@@ -42,17 +42,21 @@ final class NodeBackups {
                 throw new CommandFailure(data + " is not empty: move it away first");
             if (backup.folder().toRealPath().startsWith(data.toRealPath()))
                 throw new CommandFailure("the backup must lie outside " + data);
-            String contents = BackupCheck.run(backup, genesis, node);
+            BackupCheck.Found found = BackupCheck.run(backup, genesis, node);
             DurableFiles.keep(Files.write(mark, new byte[0]));
             for (Path left : contentsOf(data)) DurableFiles.deleteTree(left);
             backup.copyTo(data, node.name());
             // What the backup lacks may never have been pledged, as in a watcher's.
             if (!node.name().equals(backup.node())) ArchivedMark.ensureIn(FileDisk.at(data));
-            if (!node.name().equals(backup.node()) && forgetForeignSegments(node, genesis)) {
-                contents = BackupCheck.run(new Backup(data, Backup.filesIn(data), null, null), genesis, node);
-            }
+            boolean hasForgotten = !node.name().equals(backup.node()) && forgetForeignSegments(node, genesis);
+            if (!found.unproven().isEmpty()) UnprovenBlocks.drop(found.unproven(), data);
+            if (hasForgotten || !found.unproven().isEmpty())
+                found = BackupCheck.run(new Backup(data, Backup.filesIn(data), null, null), genesis, node);
+            if (!found.unproven().isEmpty())
+                throw new CommandFailure(
+                        "the backup " + backup.folder() + " is not sound: it has sealed blocks with no certificate");
             DurableFiles.delete(mark);
-            return contents;
+            return found.contents();
         }
     }
 

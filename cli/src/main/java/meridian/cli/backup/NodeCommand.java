@@ -40,7 +40,7 @@ public final class NodeCommand extends CommandGroup {
         }
 
         String check(Backup backup) throws IOException {
-            return BackupCheck.run(backup, genesis(), settings());
+            return BackupCheck.run(backup, genesis(), settings()).contents();
         }
     }
 

@@ -165,6 +165,12 @@ final class NodeChanges {
     /// A node that was set to listen on another port than it advertises, as behind a proxy, is left as it is.
     void move(Address to) throws IOException, InterruptedException {
         new NodeRestart(cluster, node).finishAnyEarlier();
+        // The node may be running on that key, and would be started again with its old one.
+        if (OfferedChange.beside(cluster.settingsOf(node))
+                .map(OfferedChange::key)
+                .isPresent())
+            throw new CommandFailure(
+                    "first finish 'meridian bank rotate-node-key " + node.name() + "', by running it again");
         var _ = OwnNodes.awaitStateOf(cluster);
         Path unfinished = new LastMove(cluster, node).unfinished();
         Before before = Files.exists(unfinished) ? Before.read(unfinished) : before();

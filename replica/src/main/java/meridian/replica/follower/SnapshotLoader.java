@@ -3,6 +3,7 @@ package meridian.replica.follower;
 import static java.lang.System.Logger.Level.WARNING;
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// state transfer can run meanwhile, and starts over if that brings a newer snapshot.
 final class SnapshotLoader {
     private static final System.Logger LOG = System.getLogger(SnapshotLoader.class.getName());
+    private static final Duration HANDOVERS_PAUSE = Duration.ofMillis(200);
     private static final int CHUNKS_AT_ONCE = 1024;
     /// One thread reads and patches so many neighbours together.
     private static final int CHUNKS_IN_A_RUN = 16;
@@ -92,7 +94,21 @@ final class SnapshotLoader {
         begin(null);
     }
 
+    /// A snapshot is not damaged just because the handovers that lead to it cannot be read. Peers may give those.
     private void open(StoredState state, @Nullable StateAssembler assembled) {
+        if (state.head().anchor().certificate().statement().epoch()
+                <= follower.epochs().epoch()) {
+            load(state, assembled);
+            return;
+        }
+        follower.withBlocks(blocks -> {
+            if (blocks.hasUnreadHandovers())
+                store.loop().after(HANDOVERS_PAUSE, () -> step(state, () -> open(state, assembled)));
+            else store.loop().post(() -> step(state, () -> load(state, assembled)));
+        });
+    }
+
+    private void load(StoredState state, @Nullable StateAssembler assembled) {
         follower.verify(state.head().anchor());
         boolean isBegun = assembled != null && assembled.height() == state.height();
         loadFrom(new Load(state, isBegun ? requireNonNull(assembled) : new StateAssembler(state.manifest())), 0);

@@ -3,8 +3,6 @@ package meridian.replica.storage;
 import static java.lang.System.Logger.Level.ERROR;
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -26,6 +24,9 @@ public final class BlockLog implements BlockReader {
     /// Within a node's data.
     public static final String FOLDER = "blocks";
 
+    /// All that it keeps.
+    public static final List<String> FOLDERS = List.of(FOLDER, "backfill", "block-index");
+
     private static final System.Logger LOG = System.getLogger(BlockLog.class.getName());
     private static final int INDEX_SEGMENT_BYTES = 64 << 10;
     private static final int SEGMENTS_PER_PRUNE = 16;
@@ -39,8 +40,7 @@ public final class BlockLog implements BlockReader {
     private final SequencedMap<Long, List<Long>> positionsByFirstHeight = new LinkedHashMap<>();
     private final List<Forgotten> forgotten = new ArrayList<>();
     private final BlockIndex index;
-    private final RepairableFolder liveFolder;
-    private final boolean openedDamaged;
+    private final List<RepairableFolder> folders;
     private final long endAtOpening;
     private long damageCount;
     private long highestLost;
@@ -48,12 +48,11 @@ public final class BlockLog implements BlockReader {
     private long replayHeight;
 
     public BlockLog(Disk disk, int segmentBytes, RandomGenerator random) {
-        liveFolder = new RepairableFolder(disk, FOLDER);
-        shelves.put(Shelf.LIVE, RecordLog.open(liveFolder, segmentBytes, random));
-        shelves.put(Shelf.BACKFILL, RecordLog.open(new RepairableFolder(disk, "backfill"), segmentBytes, random));
+        folders = List.of(new RepairableFolder(disk, FOLDER), new RepairableFolder(disk, "backfill"));
+        shelves.put(Shelf.LIVE, RecordLog.open(folders.getFirst(), segmentBytes, random));
+        shelves.put(Shelf.BACKFILL, RecordLog.open(folders.getLast(), segmentBytes, random));
         index = new BlockIndex(RecordLog.open(new RepairableFolder(disk, "block-index"), INDEX_SEGMENT_BYTES, random));
         loadIndex();
-        openedDamaged = damageCount > 0;
         endAtOpening = logOf(Shelf.LIVE).end();
     }
 
@@ -183,7 +182,6 @@ public final class BlockLog implements BlockReader {
     /// The same for the segments whose every stretch of heights may go. It drops only a few, so that no call takes
     /// long.
     public synchronized void prune(Predicate<HeightRange> mayGo, long keepBytes) {
-        requireNoBetterStart();
         forgotten.removeIf(block -> index.find(block.height) != null
                 || block.position < logOf(block.shelf).start()
                 || recalls(block));
@@ -198,11 +196,9 @@ public final class BlockLog implements BlockReader {
         index.compact(growing.values());
     }
 
-    /// The node has loaded its state without such blocks, and no peer has brought it further.
-    private void requireNoBetterStart() {
-        if (!openedDamaged || appendedBytes() > 0 || !liveFolder.hasRecovered()) return;
-        String cause = "blocks that could not be read at the start can be read now, so start the node again";
-        throw new UncheckedIOException(cause, new IOException(cause));
+    /// Those that hold blocks.
+    List<RepairableFolder> folders() {
+        return folders;
     }
 
     /// A failure to read may pass.

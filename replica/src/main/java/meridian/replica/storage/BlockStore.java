@@ -90,7 +90,19 @@ public final class BlockStore {
             newest = Anchors.newest(log, ranges.getLast().last()).orElse(null);
         durableHeight = newestHeight();
         publish();
+        watchIfFailed("handovers", epochLog.folder());
+        log.folders().forEach(folder -> watchIfFailed("blocks", folder));
         isOpen = true;
+    }
+
+    private void watchIfFailed(String what, RepairableFolder folder) {
+        if (folder.hasFailed())
+            loop.every(BetterStart.PAUSE, new BetterStart(what, folder::hasRecovered, log()::appendedBytes)::look);
+    }
+
+    /// Whether the disk may hold handovers that it could not read.
+    public boolean hasUnreadHandovers() {
+        return requireNonNull(epochLog).folder().hasFailed();
     }
 
     /// Registers a task to run after each append. Call before the start.

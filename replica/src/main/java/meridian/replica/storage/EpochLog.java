@@ -13,12 +13,14 @@ import meridian.replica.port.Disk;
 public final class EpochLog {
     private static final int SEGMENT_BYTES = 1 << 20;
 
+    private final RepairableFolder folder;
     private final RecordLog log;
     private EpochChain chain;
 
     /// Follows the stored handovers from `founding` for as long as none is missing.
     public EpochLog(Disk disk, EpochChain founding, RandomGenerator random) {
-        log = RecordLog.open(new RepairableFolder(disk, "epochs"), SEGMENT_BYTES, random);
+        folder = new RepairableFolder(disk, "epochs");
+        log = RecordLog.open(folder, SEGMENT_BYTES, random);
         var byEpoch = new TreeMap<Long, Handover>();
         log.replayIntact(log.start(), log.end(), (_, record) -> {
             Handover handover = Reader.decode(record, Handover::read);
@@ -37,6 +39,10 @@ public final class EpochLog {
         var stored = new EpochLog(disk, founding, random);
         stored.log.close();
         return stored.chain;
+    }
+
+    RepairableFolder folder() {
+        return folder;
     }
 
     public EpochChain chain() {

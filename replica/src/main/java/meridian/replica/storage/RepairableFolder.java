@@ -19,7 +19,9 @@ public final class RepairableFolder implements Disk {
     private static final System.Logger LOG = System.getLogger(RepairableFolder.class.getName());
 
     private static final String PROBE = "read-probe";
-    private static final String SET_ASIDE = "unreadable-";
+
+    /// Begins the name of a file that could not be read, and is no longer needed.
+    public static final String SET_ASIDE = "unreadable-";
 
     private record FailedRead(long offset, int length) {}
 
@@ -71,6 +73,10 @@ public final class RepairableFolder implements Disk {
     @Override
     public long freeBytes() {
         return folder.freeBytes();
+    }
+
+    boolean hasFailed() {
+        return !unreadable.isEmpty();
     }
 
     /// Whether a read that has failed succeeds now.

@@ -7,6 +7,7 @@ import static meridian.testkit.catchup.Stories.awaitWholeChain;
 import static meridian.testkit.catchup.Stories.busy;
 import static meridian.testkit.catchup.Stories.plan;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -15,6 +16,8 @@ import meridian.replica.storage.StorageSettings.Retention;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskTest {
     @Test
@@ -133,8 +136,9 @@ class DiskTest {
         assertEquals(0, standby.replica().follower().blocks().holdings().damageCount());
     }
 
-    @Test
-    void aNodeThatStandsStillWithoutBlocksWhichCanBeReadAgainStopsToStartAnew() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatStandsStillWithoutBlocksWhichCanBeReadAgainStopsToStartAnew(boolean getsSomeBlocks) {
         Consortium consortium = busy(plan(25).standbys(1));
         SimNode standby = consortium.node("standby-1");
         advance(consortium, 100);
@@ -145,6 +149,12 @@ class DiskTest {
                 .forEach(standby.disk()::spoilSector);
         standby.start();
         consortium.runFor(ofSeconds(10));
+        if (getsSomeBlocks) {
+            cut.end();
+            consortium.await(
+                    "a block", () -> standby.replica().follower().blocks().log().appendedBytes() > 0);
+            cut = consortium.network().isolate(List.of(standby));
+        }
 
         standby.disk().healSectors();
         // The simulator lets only a node with a troubled disk stop.
@@ -153,6 +163,53 @@ class DiskTest {
 
         cut.end();
         assertStopsAndResumes(consortium, standby, "the data disk failed: blocks that");
+    }
+
+    @Test
+    void handoversThatCannotBeReadForAWhileCostNoSnapshot() {
+        Consortium consortium = busy(plan(25).standbys(1));
+        SimNode node = consortium.voters().getFirst();
+        var cut = startWithUnreadableHandovers(consortium, node);
+
+        node.disk().healSectors();
+        node.disk().fillLeaving(1L << 40);
+        consortium.await("the node to stop", () -> !node.isUp());
+
+        cut.run();
+        assertStopsAndResumes(consortium, node, "the data disk failed: handovers that");
+    }
+
+    @Test
+    void ifTheyNeverCanThePeersGiveThem() {
+        Consortium consortium = busy(plan(25).standbys(1));
+        SimNode node = consortium.voters().getFirst();
+
+        startWithUnreadableHandovers(consortium, node).run();
+
+        awaitWholeChain(consortium, node);
+    }
+
+    /// Returns what lets the node hear its peers again.
+    private static Runnable startWithUnreadableHandovers(Consortium consortium, SimNode node) {
+        consortium.voters().getLast().kill();
+        consortium.await("a handover", () -> TwoBranches.epochsOf(node).epoch() > 1);
+        advance(consortium, 200);
+        var cut = consortium.network().isolate(List.of(node));
+        consortium.runFor(ofSeconds(2));
+        node.kill();
+        List<String> snapshots = pathsIn("snapshots/", node);
+        assertFalse(snapshots.isEmpty());
+        pathsIn("epochs/", node).forEach(node.disk()::spoilLastSector);
+        node.start();
+        consortium.runFor(ofSeconds(10));
+        assertEquals(snapshots, pathsIn("snapshots/", node));
+        return cut::end;
+    }
+
+    private static List<String> pathsIn(String folder, SimNode node) {
+        return node.disk().paths().stream()
+                .filter(path -> path.startsWith(folder))
+                .toList();
     }
 
     private static void assertStopsAndResumes(Consortium consortium, SimNode node, String cause) {

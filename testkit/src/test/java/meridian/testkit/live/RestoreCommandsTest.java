@@ -2,6 +2,8 @@ package meridian.testkit.live;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
@@ -16,7 +18,9 @@ import meridian.node.NodeSettings;
 import meridian.node.platform.FileDisk;
 import meridian.protocol.json.Json;
 import meridian.protocol.wire.Bytes;
+import meridian.replica.storage.BlockLog;
 import meridian.server.objects.StoreSettings;
+import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.storage.ArchiveRig;
 import meridian.testkit.storage.Doctored;
 import meridian.transport.process.DurableFiles;
@@ -108,10 +112,26 @@ class RestoreCommandsTest {
     }
 
     @Test
-    void aMadeUpBlockBelowAGapMakesABackupUnsound() throws Exception {
+    void aMadeUpBlockBelowAGapIsNotRestored() throws Exception {
         Doctored.forgeBelowAGap(dataOf("core-1"));
 
-        run("node", "backup", "core-1", backup).failedWith("no certificate in it vouches");
+        assertIsRestoredWithout(1);
+    }
+
+    @Test
+    void aNodeThatWasCatchingUpIsRestoredUpToItsLastCertificate() throws Exception {
+        assertIsRestoredWithout(Doctored.endWithoutACertificate(dataOf("core-1")));
+    }
+
+    private void assertIsRestoredWithout(long height) throws Exception {
+        run("node", "backup", "core-1", backup).succeeded();
+        DurableFiles.deleteTree(dataOf("core-1"));
+        run("node", "restore", "core-1", backup).succeeded();
+
+        var log = new BlockLog(FileDisk.at(dataOf("core-1")), 1 << 20, new Dice(1));
+        assertNull(log.read(height));
+        assertNotNull(log.read(height == 1 ? 3 : 1));
+        assertEquals(0, log.damageCount());
     }
 
     private Path sealIntoAStore(String node) throws IOException {

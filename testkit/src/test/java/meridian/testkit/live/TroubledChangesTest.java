@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import meridian.cli.cluster.Processes;
+import meridian.node.OfferedChange;
 import meridian.protocol.crypto.PublicKey;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
@@ -90,6 +91,18 @@ class TroubledChangesTest extends CeremonySandbox {
         DurableFiles.deleteTree(unwritable);
         run(ROTATE);
         awaitPayment();
+    }
+
+    @Test
+    void aMoveDoesNotOverwriteAnUnfinishedChangeOfKey() throws Exception {
+        Path next = identity.resolveSibling("identity.key.next");
+        KeyFile.create(next);
+        Path settings = cluster().settingsOf(cluster().node("core-3"));
+        new OfferedChange(next, null).note(settings).close();
+
+        int port = URI.create(cluster().node("core-1").url()).getPort() + 39;
+        assertEquals(1, exitCode("bank move core-3 127.0.0.1:" + port));
+        assertEquals(next, OfferedChange.beside(settings).orElseThrow().key());
     }
 
     @Test

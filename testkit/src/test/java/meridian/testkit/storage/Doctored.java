@@ -57,13 +57,11 @@ public final class Doctored {
         List<byte[]> later =
                 LongStream.rangeClosed(3, last).mapToObj(real::read).toList();
         StoredBlock first = StoredBlock.decode(requireNonNull(real.read(1)));
-        for (String folder : List.of("blocks", "backfill", "block-index"))
-            DurableFiles.deleteTree(data.resolve(folder));
         Commit was = first.commit();
         var forged =
                 new Commit(was.epoch(), 1, 1, was.block(), was.resultsRoot(), was.stateRoot(), was.historyRoot(), null);
         BlockResults results = first.results();
-        var log = new BlockLog(FileDisk.at(data), 1 << 20, new Dice(1));
+        BlockLog log = emptyLog(data);
         log.append(new StoredBlock(
                         first.block(),
                         new BlockResults(
@@ -72,6 +70,24 @@ public final class Doctored {
                 .encoded());
         later.forEach(log::append);
         log.sync();
+    }
+
+    /// Takes the certificate from a data folder's last block, as if the node had been catching up. Returns its height.
+    public static long endWithoutACertificate(Path data) throws IOException {
+        var real = new BlockLog(FileDisk.at(data), 1 << 20, new Dice(1));
+        long last = real.ranges().getLast().last();
+        List<byte[]> earlier = LongStream.range(1, last).mapToObj(real::read).toList();
+        StoredBlock end = StoredBlock.decode(requireNonNull(real.read(last)));
+        BlockLog log = emptyLog(data);
+        earlier.forEach(log::append);
+        log.append(new StoredBlock(end.block(), end.results(), null).encoded());
+        log.sync();
+        return last;
+    }
+
+    private static BlockLog emptyLog(Path data) throws IOException {
+        for (String folder : BlockLog.FOLDERS) DurableFiles.deleteTree(data.resolve(folder));
+        return new BlockLog(FileDisk.at(data), 1 << 20, new Dice(1));
     }
 
     /// With every operation declined.

@@ -40,6 +40,10 @@ final class Inode {
         badOffset = visible.size() / 2;
     }
 
+    void spoilLastSector() {
+        badOffset = visible.size() - 1;
+    }
+
     void healSector() {
         badOffset = -1;
     }

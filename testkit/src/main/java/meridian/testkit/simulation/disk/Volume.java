@@ -85,6 +85,13 @@ public final class Volume {
         });
     }
 
+    /// The same at the file's end.
+    public void spoilLastSector(String path) {
+        root.forEachFile("", (name, file) -> {
+            if (name.equals(path)) file.spoilLastSector();
+        });
+    }
+
     public List<String> paths() {
         var paths = new ArrayList<String>();
         root.forEachFile("", (name, _) -> paths.add(name));
