@@ -1,5 +1,7 @@
 # Ten seconds after a blackout
 
+**No run of the six-core drill has yet kept the 10 s in all rounds.** None with these changes had an idle machine.
+
 All runs are `blackout --together --cores-per-host 6 --gateways 2 --banks 10 --rate 20000`, on six cores of a 32-core Intel Xeon virtual machine. Its other cores ran the callers and
 other work, which slowed the six: the same start-up code, a member's main thread, took from 0.41 to 0.73 CPU-seconds. The tables give that figure as the *yardstick*.
 
@@ -57,6 +59,16 @@ and the standbys begin to load after 12 s whether or not banks pay.
 - **Compiling in the foreground,** for all methods, gained nothing.
 - **Standbys at a session niceness of 19** still took 1.3 CPU-seconds each, and the rest of their start then fell into the backlog: 9.0 and 13.6 s.
 - **The class archive unverified and at a fixed address** made processes listen about 0.7 s sooner. It gives up the check for damage and the random placement, so it was not kept.
+
+## The fault run
+
+`short-chaos` ran twice on the six cores, counted from the start command, at a load average of about 100. Both missed, with three of six banks back after 10.7 to 12.4 s. The members had their seats after 5 to 6 s.
+Most of the rest went into openings: a bank's two gateways both found no writer and both opened, and the loser took 1 to 3 s to learn of it. So that run still counts from when the processes listen.
+
+## `up` after `down`
+
+It is [not slower than 4.0.0](cost-of-5.0.0.md) on six cores with a million accounts. That release took 15.1, 14.6 and 14.2 s, `a428febb` 13.7, 14.6 and 14.8, and the first three changes 10.3, 12.1 and 10.0.
+The builds ran one after the other. The [suspected wait](quorum-first.md) for the horizon does not arise on a ledger that was founded with the newer rules. 15 million accounts were not timed again.
 
 ## Cost
 
