@@ -13,4 +13,4 @@
 - A receipt is a file that rests on a COMMIT certificate, and without a quorum nobody can make that. A receipt on an early certificate would be a new kind of proof, which released verifiers refuse. It was not built. The lookup gives the outcome meanwhile.
 - A large block's result has no root over the accounts. If no block from that height on has one, there is no balance proof of the released form. A reviewer showed that an older balance and the early feed would prove the same. That new kind of proof was not built either.
 
-**Test.** `OwnFloorTest.theCallerOfAnEarlyAnswerCanReadTheFeed…`, which was expected to fail, and the case after it. `norDoesItsReceiptNeedAQuorum` is expected to fail.
+**Test.** `EarlyHeightsTest.theCallerOfAnEarlyAnswerCanReadTheFeed…`, which was expected to fail, and the case after it. `norDoesItsReceiptNeedAQuorum` is expected to fail.

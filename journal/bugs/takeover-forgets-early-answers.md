@@ -8,4 +8,4 @@
 
 **Fix.** While there is no quorum, lookups and resends also ask those batches (`Retired`). After a restart ceremony they do not.
 
-**Test.** `OwnFloorTest.soDoesAWriterThatIsToldToTakeOverInTheOutage`, which was expected to fail.
+**Test.** `EarlyHeightsTest.soDoesAWriterThatIsToldToTakeOverInTheOutage`, which was expected to fail.

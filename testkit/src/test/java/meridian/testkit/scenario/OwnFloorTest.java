@@ -7,12 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
@@ -20,34 +18,17 @@ import meridian.client.Lookup;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
-import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.BalanceProof;
-import meridian.protocol.proof.FeedEntry;
-import meridian.protocol.vote.Commit;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
-import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
-import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
-import meridian.testkit.simulation.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /// A read is confirmed by a quorum unless its caller says by name that it has seen nothing higher.
-class OwnFloorTest {
-    private final Consortium consortium = Simulation.withSeed(104).standbys(1).start();
-    private final SimAccount alice = consortium.accountHolding(1000);
-    private final SimAccount bob = consortium.accountHolding(0);
-    private final SimBank bank = alice.bank();
-    private final SimGateway writer = bank.gateway();
-    private final SimGateway spare = bank.addSpare();
-    private Runnable endTheLoss = () -> {};
-
+class OwnFloorTest extends ReadsAtTwoGateways {
     @Test
     void anOlderLeastHeightDoesNotTakeAReadBelowWhatTheOtherGatewayReturned() {
         long old = await(spare.balance(alice.id(), 0)).height();
@@ -310,12 +291,6 @@ class OwnFloorTest {
         requireProven(writer.balance(alice.id(), height, true));
     }
 
-    private List<? extends Host> followers() {
-        return consortium.nodes().stream()
-                .filter(node -> !consortium.members().contains(node))
-                .toList();
-    }
-
     private void leaveTheStandbyBehind(Runnable beforeTheOutage) {
         consortium.runFor(ofSeconds(2));
         var cut = consortium.network().isolate(followers());
@@ -325,104 +300,6 @@ class OwnFloorTest {
         consortium.runFor(ofSeconds(1));
         cut.end();
         consortium.runFor(ofSeconds(10));
-    }
-
-    @Test
-    void aReadAtALowerFloorHasAnEarlyAnswerWhoseCommitsWereLost() {
-        answerEarlyAndLoseTheCommits();
-
-        assertEquals(
-                999,
-                await(writer.balance(alice.id(), 1, true)).state().orElseThrow().balance());
-    }
-
-    @Test
-    void theCallerOfAnEarlyAnswerCanReadAtItsHeightWithoutAQuorum() {
-        long height = answerEarlyAndLoseTheCommits();
-        var balance = writer.balance(alice.id(), height, true);
-
-        requireProven(balance);
-        assertEquals(height, balance.join().height());
-        assertEquals(999, balance.join().state().orElseThrow().balance());
-    }
-
-    @Test
-    void membersThatAreFurtherOnProveABalanceAtAnEarlyAnswersHeight() {
-        loseTheCommits();
-        long height = send(writer, transfer()).height();
-        SimBank other = consortium.bank(1);
-        var later = other.gateway().submit(new Operation.Cancel(other.newId()), null, ofSeconds(5));
-        assertTrue(await(later).height() > height);
-        loseTheQuorum();
-
-        assertEquals(height, await(writer.balance(alice.id(), height, true)).height());
-    }
-
-    @Test
-    void theCallerOfAnEarlyAnswerCanReadTheFeedAtItsHeightWithoutAQuorum() {
-        requireProven(writer.core().withOwnFloor().feed(1, 0, answerEarlyAndLoseTheCommits(), ofSeconds(5)));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void andItsPagesAreThoseThatTheQuorumLaterCertifies(boolean isSpare) {
-        send(writer, transfer());
-        consortium.runFor(ofSeconds(1));
-        long height = answerEarlyAndLoseTheCommits();
-        List<FeedEntry> inTheOutage = feedThrough(height, isSpare ? spare : writer);
-        assertEquals(height, inTheOutage.getLast().height());
-
-        endTheLoss.run();
-        consortium.voters().subList(0, 2).forEach(Host::start);
-        consortium.runFor(ofSeconds(15));
-        assertTrue(writer.core().status().height() > height);
-        assertEquals(feedThrough(height, writer), inTheOutage);
-    }
-
-    private List<FeedEntry> feedThrough(long height, SimGateway gateway) {
-        var entries = new ArrayList<FeedEntry>();
-        for (long next = 1; next <= height; ) {
-            Feed page = await(gateway.core().withOwnFloor().feed(next, 0, height, ofSeconds(5)));
-            assertTrue(page.asOf() >= height && page.throughHeight() >= next);
-            entries.addAll(page.entries());
-            next = page.throughHeight() + 1;
-        }
-        return entries;
-    }
-
-    @Test
-    @KnownBug("nothing was proven")
-    void norDoesItsReceiptNeedAQuorum() {
-        Operation paid = transfer();
-        long height = answerEarlyAndLoseTheCommits(writer, paid);
-        var receipt = writer.core().withOwnFloor().receipt(paid.id(), height, ofSeconds(5));
-        ExpectedFailure.promise(() -> requireProven(receipt));
-    }
-
-    @Test
-    void aSpareProvesABalanceAtAnEarlyAnswersHeightWithoutAQuorum() {
-        requireProven(spare.balance(alice.id(), answerEarlyAndLoseTheCommits(), true));
-    }
-
-    @Test
-    void aSpareLooksUpTheEarlyAnswerThatItGaveThoughItsWriterHasDied() {
-        Operation paid = transfer();
-        long height = answerEarlyAndLoseTheCommits(spare, paid);
-        writer.kill();
-        consortium.runFor(ofSeconds(3));
-
-        requireProven(spare.lookup(paid.id(), height, true));
-    }
-
-    @Test
-    void soDoesAWriterThatIsToldToTakeOverInTheOutage() {
-        Operation paid = transfer();
-        long height = answerEarlyAndLoseTheCommits(writer, paid);
-        var _ = writer.core().takeOver(ofSeconds(1));
-        consortium.runFor(ofSeconds(3));
-
-        requireProven(writer.lookup(paid.id(), height, true));
-        assertTrue(send(writer, paid).isApplied());
     }
 
     @Test
@@ -454,43 +331,6 @@ class OwnFloorTest {
     }
 
     @Test
-    void aLateCancelDoesNotMakeASpareForgetItsEarlyAnswer() {
-        Operation paid = transfer();
-        long height = answerEarlyAndLoseTheCommits(spare, paid);
-        assertTrue(send(spare, new Operation.Cancel(paid.id())).isApplied());
-        writer.kill();
-        consortium.runFor(ofSeconds(3));
-
-        requireProven(spare.lookup(paid.id(), height, true));
-        assertTrue(send(spare, paid).isApplied());
-    }
-
-    @Test
-    void aSpareRepeatsAnEarlyOutcomeThatItHasOnlyLookedUp() {
-        Operation paid = transfer();
-        long height = answerEarlyAndLoseTheCommits(writer, paid);
-        var first = await(spare.lookup(paid.id(), height, true));
-        writer.kill();
-        consortium.runFor(ofSeconds(3));
-
-        var again = spare.lookup(paid.id(), height, true);
-        requireProven(again);
-        assertEquals(first.answer(), again.join().answer());
-        assertEquals(first.kind(), again.join().kind());
-    }
-
-    @Test
-    void membersWhoseLastBlockHasNoCommitCertificateProveTheOneBefore() {
-        followers().forEach(Host::kill);
-        answerEarlyAndLoseTheCommits();
-
-        var balance = spare.balance(alice.id(), 1, true);
-        requireProven(balance);
-        assertEquals(1000, balance.join().state().orElseThrow().balance());
-        requireProven(spare.core().withOwnFloor().feed(1, 0, 1, ofSeconds(2)));
-    }
-
-    @Test
     void aPageFromWithinAHeightDoesNotSendItsReaderBackToTheStartOfThatHeight() {
         send(writer, transfer());
         consortium.runFor(ofSeconds(1));
@@ -518,50 +358,5 @@ class OwnFloorTest {
         gateway.stop();
 
         assertTrue(calls.stream().allMatch(CompletableFuture::isDone));
-    }
-
-    private long answerEarlyAndLoseTheCommits() {
-        return answerEarlyAndLoseTheCommits(writer, transfer());
-    }
-
-    private long answerEarlyAndLoseTheCommits(SimGateway gateway, Operation operation) {
-        loseTheCommits();
-        Answer early = send(gateway, operation);
-        assertTrue(early.basis().isEarly());
-        loseTheQuorum();
-        return early.height();
-    }
-
-    private void loseTheCommits() {
-        consortium.runFor(ofSeconds(1));
-        endTheLoss = consortium
-                .network()
-                .drop(sent -> !sent.carries(ClientMessage.Reply.class)
-                        && sent.message().statements().stream()
-                                .anyMatch(signed -> signed.statement() instanceof Commit))::end;
-    }
-
-    private void loseTheQuorum() {
-        consortium.runFor(ofMillis(100));
-        consortium.voters().subList(0, 2).forEach(Host::kill);
-        consortium.runFor(ofSeconds(1));
-    }
-
-    private void requireProven(CompletableFuture<?> read) {
-        consortium.await("the read to end", read::isDone);
-        assertFalse(read.isCompletedExceptionally(), "nothing was proven");
-    }
-
-    private Answer send(SimGateway gateway, Operation operation) {
-        return await(gateway.submit(operation, null, ofSeconds(5)));
-    }
-
-    private Operation transfer() {
-        return new Operation.Transfer(bank.newId(), alice.id(), bob.id(), 1);
-    }
-
-    private <T> T await(CompletableFuture<T> call) {
-        consortium.await("an answer", call::isDone);
-        return call.join();
     }
 }
