@@ -43,6 +43,7 @@ Four banks that offered a cold gateway on one core 15,000 single transfers a sec
 - A bank's first writes were weighed ten times its later ones, for their batches. The rate was then measured in dear writes and spent on cheap ones, and the simulated wait swung up to 2.3 s.
 - With late answers as the only sign, ten times the capacity was 7 s deep before anything was refused. The count of open writes is the earlier sign.
 - A lone bank's usual half of the room starves it where every write takes 700 ms. Learning that wait from writes that met no backlog took over 30 s, so it gets four fifths.
+- One bank's slow disk [passed for the process being behind](bugs/slow-bank-refuses-a-neighbours-file.md). The tables above are from before that fix.
 - A queue before the socket thread is not seen. With 6,000 busy connections on one core, a refusal took as long as a payment.
 
 ## The price

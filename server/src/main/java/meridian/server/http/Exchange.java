@@ -167,7 +167,10 @@ final class Exchange {
         });
         TimeLimit limit = request.timeLimit();
         if (limit != null && !answer.isDone()) Overdue.watch(answer, limit, channel);
-        return answer;
+        // A handler that was given up on hangs, and takes no time of the others.
+        return answer.whenComplete((_, _) -> {
+            if (job != null) job.end();
+        });
     }
 
     boolean isRead() {
@@ -220,9 +223,7 @@ final class Exchange {
         if (request.isTurnedAway()) pass.turnedAway(System.nanoTime());
         else if (isAnswered) pass.answered(System.nanoTime());
         pass.leave();
-        if (job == null) return;
-        if (isAnswered && !request.isTurnedAway()) job.answered(System.nanoTime());
-        else job.end();
+        if (job != null && isAnswered && !request.isTurnedAway()) job.answered(System.nanoTime());
     }
 
     /// On a thread of the party, which stays free for its answers while this waits.

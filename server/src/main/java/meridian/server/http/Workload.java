@@ -19,6 +19,9 @@ final class Workload {
     /// Over 32 single transfers. So few cost less than the batch that they share, and refusing some saves no time.
     private static final long ASSURED = 96 << 10;
 
+    /// Fewer may be late for reasons of their own, such as a disk, so a party that holds little does not pay for it.
+    private static final int MANY_HOLDERS = 8;
+
     private static final long LEAST_ROOM = 2 << 20;
     /// So many open writes are no sign of a steep overload. They are about a [Backlog#BURST_BYTES] of single transfers.
     private static final int BURST_WRITES = 6000;
@@ -45,11 +48,12 @@ final class Workload {
         /// Whether a write with so many bytes and copies would find room.
         boolean admits(long bytes, long now) {
             synchronized (Workload.this) {
-                long total = room(now);
+                boolean mustCatchUp = isBehind(now) && (held > ASSURED || largeHolders >= MANY_HOLDERS);
+                long total = mustCatchUp ? roomWhenBehind(now) : roomWhenCalm(now);
                 // This gives a lone party four fifths. Half would starve it where every write takes long.
                 boolean admits = new SharedRoom(total + held * 3 / 4, Math.max(ASSURED, total / (holders + 1)))
                         .admits(WEIGHT_OF_A_REQUEST + bytes, held, all);
-                if (!admits && isBehind(now)) behindNanos = now;
+                if (!admits && mustCatchUp) behindNanos = now;
                 return admits;
             }
         }
@@ -64,6 +68,7 @@ final class Workload {
 
         private void add(long weight) {
             holders += Long.signum(held + weight) - Long.signum(held);
+            largeHolders += (held + weight > ASSURED ? 1 : 0) - (held > ASSURED ? 1 : 0);
             held += weight;
             all += weight;
         }
@@ -113,6 +118,7 @@ final class Workload {
     private long all;
     private int open;
     private int holders;
+    private int largeHolders;
     private long meanWaitNanos;
     private long answeredNanos;
     private long lateForNanos;
@@ -156,9 +162,11 @@ final class Workload {
         return now - behindNanos < CALM_AFTER_NANOS;
     }
 
-    private long room(long now) {
-        return isBehind(now)
-                ? Math.max(LEAST_ROOM, (long) (BEHIND_SECONDS * presentRate.perSecond(now)))
-                : earnedRoom + (long) (CALM_SECONDS * recentRate.perSecond(now));
+    private long roomWhenBehind(long now) {
+        return Math.max(LEAST_ROOM, (long) (BEHIND_SECONDS * presentRate.perSecond(now)));
+    }
+
+    private long roomWhenCalm(long now) {
+        return earnedRoom + (long) (CALM_SECONDS * recentRate.perSecond(now));
     }
 }

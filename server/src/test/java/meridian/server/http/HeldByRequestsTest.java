@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -181,6 +182,24 @@ class HeldByRequestsTest {
 
         gate.complete(OK);
         while (status(send(request("/pay", "greedy", "", 100 << 10))) != 200) Thread.sleep(200);
+    }
+
+    @Test
+    void butItTakesNoMoreOfTheTimeThatOthersFilesNeed() throws Exception {
+        routes.add("POST", "/file", head -> {
+            head.countAs(Work.WRITE);
+            head.expectCopiesOfBody(1 << 24);
+            head.limitTime(new Request.TimeLimit(Duration.ofSeconds(1), () -> new HttpError(503, "unavailable", "")));
+            return _ -> gate;
+        });
+        for (String token : List.of("greedy", "good")) {
+            // Behind another request, since a connection's first is refused if it has lain unread for its timeout.
+            var in = send(request("/pay", token, "", 0) + request("/file", token, "", 100 << 10))
+                    .getInputStream();
+            var statuses = new Scanner(in, UTF_8).findAll("HTTP/1.1 ([0-9]{3})").limit(2);
+            assertEquals(
+                    List.of("200", "503"), statuses.map(found -> found.group(1)).toList());
+        }
     }
 
     @Test

@@ -102,6 +102,17 @@ class WorkloadTest {
         assertEquals(0, run(10_000, 10, 20).refused);
     }
 
+    @Test
+    void norDoesOneWhoseOwnAnswersComeLateKeepOutANeighboursFile() {
+        busyParties = 1;
+        leastWaitMs = 3000;
+        run(4000, 1, 1);
+        for (int second = 0; second < 20; second++) {
+            run(1000, 1, 1);
+            assertTrue(quiet.admits(FILE / 20, nowMs * MILLI), "refused at " + nowMs + " ms");
+        }
+    }
+
     private long filesBegun() {
         return others.stream()
                 .map(_ -> workload.newShare().tryStart(FILE, nowMs * MILLI))
