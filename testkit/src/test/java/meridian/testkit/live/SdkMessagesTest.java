@@ -18,75 +18,30 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import meridian.client.ClientSettings;
-import meridian.client.host.GatewayConfig;
-import meridian.client.host.GatewayHost;
 import meridian.gateway.exchange.SignedVerdict;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Drafts;
-import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.sdk.InboxMessage;
-import meridian.gateway.sdk.Messages;
-import meridian.gateway.sdk.PaymentProof;
 import meridian.gateway.sdk.Sent;
-import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.json.Json;
-import meridian.protocol.proof.Verified;
-import meridian.protocol.proof.Verifier;
-import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
 import meridian.testkit.iso.IsoDocuments;
 import meridian.transport.process.KeyFile;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/// B01 and B02 are programs with the SDK, and B03 uses the commands.
 @Timeout(300)
-class SdkMessagesTest {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
-
-    private static Path dir;
-    private static LiveCluster cluster;
-    private static GatewayHost host;
-    private static Messages payer;
-    private static Messages payee;
-    private static Verifier verifier;
-
-    private record Settled(UUID id, Sent sent, InboxMessage outcome, JsonNode ofPayer, JsonNode ofPayee) {}
-
-    @BeforeAll
-    static void start(@TempDir Path temporary) throws Exception {
-        dir = temporary;
-        cluster = LiveCluster.ofFour(dir.resolve("cluster"), 1, 0);
-        verifier = new Verifier(cluster.files().genesis(), Ed25519.SCHEME);
-        host = new GatewayHost();
-        payer = open(0, "B01");
-        payee = open(1, "B02");
-    }
-
-    @AfterAll
-    static void stop() {
-        host.close();
-        cluster.close();
-    }
-
+class SdkMessagesTest extends EmbeddedBanks {
     @Test
     void bothSidesHearOneOutcomeAndCanProveIt() throws Exception {
         for (var story : List.of(
@@ -97,23 +52,27 @@ class SdkMessagesTest {
             var expected = story.subList(2, 4);
             assertEquals(
                     expected,
-                    List.of(settled.sent.first().status(), settled.sent.first().code()));
-            assertEquals(expected, List.of(settled.outcome.status(), settled.outcome.text("code")));
-            var proven = verify(settled.ofPayer).value().status();
+                    List.of(
+                            settled.sent().first().status(),
+                            settled.sent().first().code()));
+            assertEquals(
+                    expected,
+                    List.of(settled.outcome().status(), settled.outcome().text("code")));
+            var proven = verify(settled.ofPayer()).value().status();
             assertEquals(expected, List.of(proven.status(), proven.code()));
-            var atPayee = verify(settled.ofPayee).value().status();
+            var atPayee = verify(settled.ofPayee()).value().status();
             assertEquals(List.of(proven.status(), proven.detail()), List.of(atPayee.status(), atPayee.detail()));
             assertEquals(
                     story.get(1),
-                    requireNonNull(verify(settled.ofPayer).value().word()).code());
+                    requireNonNull(verify(settled.ofPayer()).value().word()).code());
         }
     }
 
     @Test
     void aProofWithAnyPartChangedOrBorrowedProvesNothing() throws Exception {
-        JsonNode other = settle("2.00", "").ofPayer;
+        JsonNode other = settle("2.00", "").ofPayer();
         for (String code : List.of("", "AC04")) {
-            JsonNode proof = settle("2.00", code).ofPayer;
+            JsonNode proof = settle("2.00", code).ofPayer();
             String message = Json.text(proof, "message");
             assertFails(proof, "not the transaction", json -> json.put("message", message.replace("B02-1", "B02-9")));
             assertFails(proof, "not its salt", json -> json.set("salt", other.get("salt")));
@@ -138,7 +97,7 @@ class SdkMessagesTest {
 
     @Test
     void aReturnIsPaidOnceUnderItsIdAndBothSidesCanProveIt() throws Exception {
-        UUID original = settle("9.00", "").id;
+        UUID original = settle("9.00", "").id();
         Supplier<byte[]> draft = () -> Drafts.returnOf(original, "R-1", new BigDecimal("4.00"), "EUR", "AC04");
         byte[] xml = draft.get();
         Sent sent = payee.send(xml, PATIENCE);
@@ -158,10 +117,10 @@ class SdkMessagesTest {
         Settled paid = settle("9.00", "");
         var proofs = new ArrayList<JsonNode>();
         for (String name : List.of("P-1", "P-2")) {
-            byte[] xml = new String(Drafts.returnOf(paid.id, name, BigDecimal.TEN, "EUR", "AC04"), UTF_8)
+            byte[] xml = new String(Drafts.returnOf(paid.id(), name, BigDecimal.TEN, "EUR", "AC04"), UTF_8)
                     .replaceFirst(
                             "<OrgnlUETR>.*</OrgnlUETR>",
-                            "<OrgnlClrSysRef>" + paid.sent.first().position() + "</OrgnlClrSysRef>")
+                            "<OrgnlClrSysRef>" + paid.sent().first().position() + "</OrgnlClrSysRef>")
                     .getBytes(UTF_8);
             proofs.addAll(payee.proofs(xml, payee.send(xml, PATIENCE)).values());
             assertEquals("AM09", verify(proofs.getLast()).value().status().code());
@@ -206,7 +165,7 @@ class SdkMessagesTest {
 
     @Test
     void aProofIsRefusedIfItsMessageHasGainedWhatTheSealDoesNotCover() throws Exception {
-        JsonNode proof = settle("10.00", "").ofPayee;
+        JsonNode proof = settle("10.00", "").ofPayee();
         String message = Json.text(proof, "message");
         String hidden = "<Txs><CdtTrfTxInf></CdtTrfTxInf></Txs>";
         var causes = Map.of(
@@ -226,7 +185,7 @@ class SdkMessagesTest {
     void aPayerCannotSpoilEitherProofByWhatItAddsOutsideTheSeal() throws Exception {
         String hidden = "<Txs><CdtTrfTxInf></CdtTrfTxInf></Txs>";
         Settled settled = settle("1.00", "", xml -> xml.replace("</GrpHdr>", hidden + "</GrpHdr><Note>99</Note>"));
-        for (JsonNode proof : List.of(settled.ofPayer, settled.ofPayee)) {
+        for (JsonNode proof : List.of(settled.ofPayer(), settled.ofPayee())) {
             assertTrue(verify(proof).statement().startsWith("ACSC"));
             assertFalse(Json.text(proof, "message").contains("Note"));
         }
@@ -234,7 +193,7 @@ class SdkMessagesTest {
 
     @Test
     void anAcceptanceThatHadEndedIsNoConsentToTheTransfer() throws Exception {
-        var proof = (ObjectNode) settle("2.00", "").ofPayer;
+        var proof = (ObjectNode) settle("2.00", "").ofPayer();
         assertFalse(verify(proof).statement().contains("had ended"));
         var real = Reader.decode(Base64.getDecoder().decode(Json.text(proof, "verdict")), SignedVerdict::read)
                 .word();
@@ -252,9 +211,9 @@ class SdkMessagesTest {
     @Test
     void aBanksOwnCancelDoesNotPassForTheRejectionOfAnothersMessage() throws Exception {
         Settled rejected = settle("2.00", "AC04");
-        var proof = ((ObjectNode) rejected.ofPayee).put("salt", "");
+        var proof = ((ObjectNode) rejected.ofPayee()).put("salt", "");
         assertFalse(verify(proof).statement().contains("as its payer"));
-        byte[] anothers = Drafts.payment(rejected.id, "B03-1", "B02-1", BigDecimal.TWO, "EUR", Instant.now());
+        byte[] anothers = Drafts.payment(rejected.id(), "B03-1", "B02-1", BigDecimal.TWO, "EUR", Instant.now());
 
         String statement =
                 verify(proof.put("message", new String(anothers, UTF_8))).statement();
@@ -305,7 +264,7 @@ class SdkMessagesTest {
 
     @Test
     void aPaymentsProofWithoutItsSaltShowsNoRejection() throws Exception {
-        var proof = (ObjectNode) settle("2.00", "").ofPayee;
+        var proof = (ObjectNode) settle("2.00", "").ofPayee();
         assertEquals("PDNG", verify(proof.put("salt", "")).value().status().status());
     }
 
@@ -413,12 +372,13 @@ class SdkMessagesTest {
     @Test
     void theCommandsProveWhatTheSdkSentButNotWithAnothersReport() throws Exception {
         Settled settled = settle("1.00", "");
-        Path report = Files.writeString(dir.resolve("report.xml"), settled.sent.text());
-        Path own = Files.write(dir.resolve("own.xml"), payment(settled.id, "B02-1", "1.00"));
+        Path report =
+                Files.writeString(dir.resolve("report.xml"), settled.sent().text());
+        Path own = Files.write(dir.resolve("own.xml"), payment(settled.id(), "B02-1", "1.00"));
         Path other = Files.write(dir.resolve("other.xml"), payment(UUID.randomUUID(), "B02-1", "1.00"));
         cluster.run("message prove B01", own, report, "--proofs", dir).succeeded();
         cluster.run("message prove B01", other, report, "--proofs", dir).failedWith("another id");
-        JsonNode proof = Json.parse(Files.readAllBytes(dir.resolve(settled.id + ".json")));
+        JsonNode proof = Json.parse(Files.readAllBytes(dir.resolve(settled.id() + ".json")));
         assertTrue(verify(proof).statement().contains("B02 accepted it for B02-1"));
     }
 
@@ -483,78 +443,5 @@ class SdkMessagesTest {
 
     private static List<String> select(byte[] draft, String schema, String nodes) throws Exception {
         return IsoDocuments.select(new String(draft, UTF_8), schema, nodes, ".");
-    }
-
-    /// @param code empty to accept
-    private static Settled settle(String amount, String code) throws Exception {
-        return settle(amount, code, UnaryOperator.identity());
-    }
-
-    private static Settled settle(String amount, String code, UnaryOperator<String> edit) throws Exception {
-        UUID id = UUID.randomUUID();
-        byte[] xml = edit.apply(new String(payment(id, "B02-1", amount), UTF_8)).getBytes(UTF_8);
-        Future<Sent> sent = begin(() -> payer.send(xml, PATIENCE));
-        InboxMessage offer =
-                await(payee, each -> each.isOffer() && each.id().orElseThrow().equals(id));
-        assertTrue(payee.proof(offer).isEmpty());
-        var _ = code.isEmpty() ? payee.accept(offer.ref()) : payee.reject(offer.ref(), code);
-        InboxMessage outcome =
-                await(payee, each -> each.isOutcome() && each.ref().equals(offer.ref()));
-        return new Settled(
-                id,
-                sent.get(),
-                outcome,
-                requireNonNull(payer.proofs(xml, sent.get()).get(id)),
-                payee.proof(offer).orElseThrow());
-    }
-
-    private static InboxMessage await(Messages bank, Predicate<InboxMessage> wanted) throws InterruptedException {
-        for (long ack = 0; ; ) {
-            Messages.Page page = bank.inbox(ack, PATIENCE);
-            var found = page.messages().stream().filter(wanted).findFirst();
-            if (found.isPresent()) return found.get();
-            ack = page.ack();
-        }
-    }
-
-    /// Stamped ahead, so that a slow machine does not race the limit.
-    private static byte[] payment(UUID id, String to, String amount) {
-        return Drafts.payment(
-                id, "B01-1", to, new BigDecimal(amount), "EUR", Instant.now().plusSeconds(50));
-    }
-
-    private static <T> Future<T> begin(Callable<T> call) {
-        var task = new FutureTask<>(call);
-        Thread.startVirtualThread(task);
-        return task;
-    }
-
-    private static Verified<PaymentProof> verify(JsonNode proof) {
-        return PaymentProof.verify(proof, verifier, dir.resolve("directory.csv"));
-    }
-
-    private static Consumer<ObjectNode> saying(SignedVerdict verdict) {
-        return json -> json.put("verdict", Base64.getEncoder().encodeToString(verdict.encoded()));
-    }
-
-    private static void assertFails(JsonNode proof, String cause, Consumer<ObjectNode> change) {
-        var changed = (ObjectNode) proof.deepCopy();
-        change.accept(changed);
-        String said =
-                assertThrows(MalformedException.class, () -> verify(changed)).toString();
-        assertTrue(said.contains(cause), said);
-    }
-
-    private static Messages open(int bank, String name) throws Exception {
-        Path keys = dir.resolve("cluster/banks/" + name);
-        var config = new GatewayConfig(
-                cluster.files().genesis(),
-                bank,
-                KeyFile.read(keys.resolve("payment.key")),
-                KeyFile.read(keys.resolve("gateway.key")),
-                dir.resolve(name),
-                ClientSettings.DEFAULT.withSpare(true));
-        return Messages.open(
-                host.open(config), keys.resolve("payment.key"), dir.resolve("directory.csv"), IsoSettings.DEFAULT);
     }
 }
