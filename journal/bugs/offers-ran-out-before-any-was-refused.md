@@ -14,9 +14,11 @@
 | Fill with offers that the payee puts aside | A verdict also counts a few earlier offers as reached |
 | Let the gateway's quick verdicts on pacs.009 hide a slow system | Each has its own |
 | Starve a payee that polls once a second | The payee is given work for four of its longest pauses |
-| Refuse a bulk to a payee that thinks for 5 s about all of it at once | One with no verdict within a second is not paced until offers run out |
+| Refuse a bulk to a payee that thinks for 5 s about all of it at once | One that is silent for a second, or answers far out of order, is not paced |
 
 The last row leaves a case. For its first seconds, a payee that answers one offer in 5 s says exactly what that other one says, and by then a held offer is too late for both.
+
+**What failed.** At first, one quick verdict kept a payee paced. A model-run test found that one which then thought for 5 s lost most of its payments: the window took its delay for a queue, and shrank for good.
 
 **Measured.** The earlier entry's driver, in one run on shared cores, got 107,240 paid and none rejected.
 

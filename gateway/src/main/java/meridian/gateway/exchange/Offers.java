@@ -165,7 +165,6 @@ final class Offers {
     void prolong(int from, Ticket.Ref ref) {
         Open offer = open.get(ref);
         if (offer == null || offer.terms.payee != from || offer.letter == null) return;
-        laneOf(offer.terms, offer.draft).pace.isNotReady();
         if (offer.deadlineMs - nowMs() > PROLONGED_MS * 3 / 4) return;
         long deadlineMs = Math.min(offer.draft.latestMs, nowMs() + PROLONGED_MS);
         Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.draft.letterFor.apply(deadlineMs)) : null;
@@ -206,7 +205,7 @@ final class Offers {
         Open offer = open.get(verdict.word().ref());
         for (boolean isSystem : List.of(true, false)) {
             Lane lane = lanes.get(new Answerer(from.bank(), isSystem));
-            if (lane != null) lane.pace.heard(runningMs());
+            if (offer == null && lane != null) lane.pace.heardLate(runningMs());
         }
         if (offer == null || offer.terms.payee != from.bank() || !isSignedBy(from.bank(), verdict)) return;
         // An acceptance that has lapsed on its way would only use up the id.

@@ -6,9 +6,9 @@ import java.util.SequencedMap;
 /// Whether one payee would come to another offer in time. Its *backlog* is the offers that it has yet to reach. That
 /// may be only a few at first, and each verdict shows how many more.
 ///
-/// A payee that takes seconds for its first verdict cannot be tried out within an offer's life, and may well think
-/// about
-/// any number at once. So it is not *paced* until offers run out.
+/// A payee that takes seconds for a verdict cannot be tried out within an offer's life, and may well think about any
+/// number at once. So it is *paced* only from a quick verdict or offers that run out, and only for as long as it
+/// behaves as a queue does: its verdicts keep coming, and in about the order of the offers.
 final class PayeePace {
     private static final int FIRST_BACKLOG = 16;
     private static final int LEAST_BACKLOG = 2;
@@ -22,7 +22,7 @@ final class PayeePace {
     private static final long QUICK_MS = 1_000;
 
     /// The least work that a payee is given. The less it has, the more can its pace fall before an offer runs out.
-    private static final long LEAST_WORK_MS = 1_500;
+    private static final long LEAST_WORK_MS = 3_000;
 
     /// One that says nothing for this long is down, and gets all offers when it is back.
     private static final long SILENT_MS = 8_000;
@@ -36,6 +36,7 @@ final class PayeePace {
     private long reachedMs;
     private boolean wasHeard;
     private long heardMs;
+    private boolean hasRunOut;
     private boolean isPaced;
 
     /// The last verdict has shown so many offers reached in so much time. None is known after a rest.
@@ -48,11 +49,14 @@ final class PayeePace {
 
     /// The backlog below which an offer with this much time left may leave.
     long window(long lifeMs, long nowMs) {
-        isPaced &= isUp(nowMs);
+        isPaced &= backlog.isEmpty() || nowMs - Math.max(heardMs, oldest().atMs) < QUICK_MS;
         if (!isPaced && !backlog.isEmpty() && nowMs - oldest().atMs >= QUICK_MS) return Long.MAX_VALUE;
         if (roundOffers == 0) return FIRST_BACKLOG;
         long workMs = Math.min(Math.max(LEAST_WORK_MS, GROWTH * pauseMs), lifeMs * 2 / 3);
-        return Math.clamp(roundOffers * workMs / roundMs, LEAST_BACKLOG, Math.max(FIRST_BACKLOG, GROWTH * roundOffers));
+        return Math.clamp(
+                roundOffers * workMs / roundMs,
+                isPaced ? LEAST_BACKLOG : FIRST_BACKLOG,
+                Math.max(FIRST_BACKLOG, GROWTH * roundOffers));
     }
 
     boolean admits(long lifeMs, long nowMs) {
@@ -64,21 +68,27 @@ final class PayeePace {
         backlog.put(offer, new Sent(sent++, nowMs, reached, reachedMs));
     }
 
-    /// Of any verdict, even a late one.
-    void heard(long nowMs) {
+    /// Of a verdict on no open offer, which may also be a second gateway's.
+    void heardLate(long nowMs) {
+        if (hasRunOut) heard(nowMs);
+    }
+
+    private void heard(long nowMs) {
         wasHeard = true;
         heardMs = nowMs;
     }
 
     void answered(Ticket.Ref offer, long nowMs) {
+        heard(nowMs);
         Sent left = backlog.remove(offer);
         if (left == null) return;
+        boolean isInOrder = backlog.isEmpty() || left.atMs - oldest().atMs < QUICK_MS;
+        isPaced = isInOrder && (isPaced || nowMs - left.atMs < QUICK_MS);
         reached++;
         for (int i = 0; i < OVERTAKEN && !backlog.isEmpty() && oldest().number < left.number; i++) {
             backlog.pollFirstEntry();
             reached++;
         }
-        isPaced |= nowMs - left.atMs < QUICK_MS;
         roundOffers = reached - left.reached;
         roundMs = Math.max(1, nowMs - left.reachedMs);
         pauseMs = Math.max(pauseMs, nowMs - reachedMs);
@@ -86,12 +96,8 @@ final class PayeePace {
     }
 
     void ranOut(Ticket.Ref offer, long nowMs) {
+        hasRunOut = true;
         isPaced |= backlog.remove(offer) != null && backlog.size() > FIRST_BACKLOG && isUp(nowMs);
-    }
-
-    /// It has begun anew, and must read its feed before it answers.
-    void isNotReady() {
-        isPaced = false;
     }
 
     /// No offer waits to leave.
@@ -99,6 +105,7 @@ final class PayeePace {
         if (!backlog.isEmpty()) return;
         roundOffers = 0;
         pauseMs = 0;
+        hasRunOut = false;
     }
 
     private boolean isUp(long nowMs) {

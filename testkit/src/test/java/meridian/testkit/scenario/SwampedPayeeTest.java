@@ -34,6 +34,8 @@ class SwampedPayeeTest {
     private Duration thought = Duration.ZERO;
 
     private boolean ignoresEveryOther;
+    private boolean answersATenthAtOnce;
+    private int ignoredUpTo;
 
     SwampedPayeeTest() {
         poll(0);
@@ -108,6 +110,35 @@ class SwampedPayeeTest {
         assertEquals(Set.of(Verdict.PAID, Verdict.rejected("AB05", "payee_silent")), statuses);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5000, 5, 12, false", "5000, 5, 12, true", "4000, 50, 1, false"})
+    void aQuickVerdictDoesNotMakeAThinkingPayeeLookSwamped(
+            int thoughtMs, int perSecond, int seconds, boolean someAreQuick) {
+        thought = ofMillis(10);
+        var _ = offer(2, 1);
+        thought = ofMillis(thoughtMs);
+        answersATenthAtOnce = someAreQuick;
+        Set<Verdict> statuses = offer(perSecond, seconds);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertEquals(Set.of(Verdict.PAID), statuses);
+    }
+
+    @Test
+    void norDoesABulkThatItIgnores() {
+        thought = ofMillis(10);
+        var _ = offer(2, 1);
+        thought = ofSeconds(60);
+        var _ = offer(50, 1);
+        banks.consortium.runFor(ofMillis(500));
+        ignoredUpTo = made;
+        thought = ofMillis(10);
+        Set<Verdict> others = offer(20, 1);
+        banks.consortium.runFor(ofSeconds(8));
+
+        assertEquals(Set.of(Verdict.PAID), others);
+    }
+
     /// Until its first verdict, it looks like one that thinks about every offer at once.
     @Test
     @KnownBug("offers ran out")
@@ -146,8 +177,10 @@ class SwampedPayeeTest {
     }
 
     private void take(Delivery.Offered shown) {
-        if (ignoresEveryOther && shown.ticket().id().getLeastSignificantBits() % 2 == 0) return;
+        long number = shown.ticket().id().getLeastSignificantBits() - Long.MIN_VALUE;
+        if (number <= ignoredUpTo || (ignoresEveryOther && number % 2 == 0)) return;
         if (thought.isZero()) queue.put(shown.ticket().ref(), shown.ticket());
+        else if (answersATenthAtOnce && number % 10 == 0) banks.systems.judge(banks.payee, shown.ticket(), "");
         else banks.consortium.after(thought, () -> banks.systems.judge(banks.payee, shown.ticket(), ""));
     }
 
