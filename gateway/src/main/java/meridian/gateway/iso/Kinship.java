@@ -209,7 +209,10 @@ final class Kinship {
         var all = new ArrayList<Kin>();
         long sinceMs = identity.earliestPaymentMs();
         // With a TxId and a listed agent it is found by name as a rule, so only its stamp can show that it is old.
-        long ifOldMs = own.hasTxId && payers.agentsBeside(identity, MOST_AGENTS_TRIED) != null && !identity.isFlagged()
+        long ifOldMs = own.hasTxId
+                        && payers.listsDebtorAgentOf(identity)
+                        && payers.agentsBeside(identity, MOST_AGENTS_TRIED) != null
+                        && !identity.isFlagged()
                 ? age.hasStamp() ? Math.max(sinceMs, age.earliestMs()) : Long.MAX_VALUE
                 : sinceMs;
         if (!own.hasUetr) {
@@ -303,7 +306,8 @@ final class Kinship {
         Roster founders = payers.genesis().roster();
         for (Agent agent : listed == null ? List.<Agent>of() : listed) {
             var other = new Identity(null, "", 1, agent, agent, "", "", false);
-            if (other.agentKind(founders) == agentKind) continue;
+            // A member id of the register may have been written as another id.
+            if (other.agentKind(founders) == agentKind && agentKind != AgentKind.MEMBER_ID) continue;
             String name = other.agentNames(founders).getFirst();
             for (String day : identity.daysOfCopies())
                 all.add(new Kin(withAgentAndDay.apply(name, day), false, Long.MIN_VALUE, true));

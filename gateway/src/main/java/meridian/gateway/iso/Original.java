@@ -93,18 +93,27 @@ public record Original(
     /// an `OrgnlClrSysRef` without its dashes. Beside another name, that is its sender's own.
     public @Nullable UUID id() {
         if (!references.uetr().isEmpty()) return UUID.fromString(references.uetr());
-        return COMPACT_ID.matcher(place).matches() && !hasTxId() && messageId.isEmpty() ? Pacs002.idIn(place) : null;
+        return COMPACT_ID.matcher(place).matches()
+                        && !hasTxId()
+                        && Identity.nameIn(messageId).isEmpty()
+                ? Pacs002.idIn(place)
+                : null;
     }
 
     /// Those that it would have with no UETR. Empty unless all that makes them is quoted.
     public List<UUID> derivedIds(Roster founders) {
         Identity identity = withoutUetr();
-        boolean isWhole = identity.isNamed() ? !date.isEmpty() && !debtorAgent.isEmpty() : !messageId.isEmpty();
+        boolean isWhole = identity.isNamed() ? !date.isEmpty() && !debtorAgent.isEmpty() : isNamedByMessage();
         return isWhole
                 ? Stream.of(identity.id(founders), identity.formerId())
                         .distinct()
                         .toList()
                 : List.of();
+    }
+
+    /// Beside a place, a placeholder names nothing.
+    private boolean isNamedByMessage() {
+        return !(placeInLedger().isPresent() ? Identity.nameIn(messageId) : messageId).isEmpty();
     }
 
     private Identity withoutUetr() {

@@ -81,12 +81,15 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return names.size() == 1 ? indexOf(names.getFirst()) : NONE;
     }
 
-    /// Every identifier that the register has for the bank of this transaction's debtor's agent. Null if it lacks
-    /// that agent, or has more than so many.
+    boolean listsDebtorAgentOf(Identity identity) {
+        return bankOf(identity.debtorAgent(), identity.day()) == bankOf(identity);
+    }
+
+    /// Every identifier that the register has for this transaction's payer. Null if it has more than so many.
     @Nullable
     List<Agent> agentsBeside(Identity identity, int most) {
-        int bank = bankOf(identity.debtorAgent(), identity.day());
-        if (bank < 0 || bank != bankOf(identity)) return null;
+        int bank = bankOf(identity);
+        if (bank < 0) return null;
         String name = roster.nameOfBank(bank);
         List<Agent> all = view.register().entries().stream()
                 .filter(entry -> name.equals(entry.bank()))

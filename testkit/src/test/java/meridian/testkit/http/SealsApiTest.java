@@ -103,6 +103,22 @@ class SealsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", send("B02", pacs004("M", part("R", id, "1", blanks))));
     }
 
+    @Test
+    void aPlaceholderForItsMsgIdDoesNotHideAPayment() throws Exception {
+        for (int payment = 0; payment < 2; payment++) {
+            UUID id = randomUUID();
+            transfer(id, 39, "5a");
+            var paid = ledger.asBank("B03", "/v1/transfers/" + id, null).json();
+            String place =
+                    paid.path("height").asLong() + "/" + paid.path("index").asLong();
+            for (String name : List.of(place, id.toString().replace("-", ""))) {
+                String quoted = inMessage("NOTPROVIDED") + tag("OrgnlClrSysRef", name);
+                assertEquals(
+                        "ACSC", send("B02", pacs004("M", part(name.equals(place) ? "P" : "I", quoted, "0.10"))), name);
+            }
+        }
+    }
+
     static String inMessage(String id) {
         return tag("OrgnlGrpInf", tag("OrgnlMsgId", id) + tag("OrgnlMsgNmId", "pacs.008.001.08"));
     }

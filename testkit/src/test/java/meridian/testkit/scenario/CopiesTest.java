@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
+import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -32,6 +33,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
 import meridian.protocol.roster.Roster;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.TravellingMessages;
@@ -179,6 +181,25 @@ class CopiesTest {
         new Run(3).tradedCopiesOfTheFourthRelease(hasGainedAUetr);
     }
 
+    /// That release left no mark of a missing date.
+    @Test
+    @KnownBug("but was: <2>")
+    void norIsOneThatHasGainedTheDateBeforeItsOriginalsStamp() {
+        var run = new Run(3);
+        var agent = new AgentEntry(
+                AgentKey.bic("SPARDEFF"),
+                AgentEntry.EARLIEST,
+                run.consortium.bank(0).toString());
+        run.register(List.of(agent));
+        var names = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "", 1, 1);
+        run.payAsTheFourthReleaseDid(
+                new Form(false, Field.GIVEN, Field.ABSENT, Spelling.BIC, false, false, false, " ", "08"), names);
+        run.consortium.runFor(ofSeconds(1));
+        var _ = run.send(run.xml(Run.plain(false, Field.GIVEN, Field.ABSENT, Spelling.BIC), names));
+        long paid = run.payeesBalance() - run.before;
+        promise(() -> assertEquals(1, paid));
+    }
+
     /// Its transfers and the cancels that hold their names are too many for one submission.
     @Test
     void theLargestRequestLeavesEveryNameBeforeTheSwitch() {
@@ -324,23 +345,24 @@ class CopiesTest {
         }
 
         void tradedCopiesOfTheFourthRelease(boolean hasGainedAUetr) {
-            var entries = Stream.of(AgentKey.bic("SPARDEFF"), AgentKey.bic("SPARDEFF500"), AgentKey.member("7SPARDEFF"))
+            var entries = Stream.of(
+                            AgentKey.bic("SPARDEFF"),
+                            AgentKey.bic("SPARDEFF500"),
+                            AgentKey.member("7SPARDEFF"),
+                            AgentKey.member("8SPARDEFF"))
+                    .limit(hasGainedAUetr ? 3 : 4)
                     .map(key -> new AgentEntry(
                             key, AgentEntry.EARLIEST, consortium.bank(0).toString()))
                     .toList();
-            Plots.enact(
-                    consortium,
-                    consortium.node("core-1"),
-                    new Change.RegisterAgents(entries),
-                    consortium.roster().banks());
-            consortium.runFor(ofSeconds(2));
+            register(entries);
             var pairs = new ArrayList<List<Form>>();
-            var spellings = List.of(Spelling.BIC, Spelling.BRANCH, Spelling.MEMBER_ID);
+            var spellings = List.of(Spelling.BIC, Spelling.BRANCH, Spelling.MEMBER_ID, Spelling.OTHER_ID);
             for (Spelling later : spellings) {
                 Form copy = plain(hasGainedAUetr, Field.GIVEN, Field.ABSENT, later);
                 pairs.add(List.of(plain(false, Field.ABSENT, Field.GIVEN, later), copy));
                 for (Spelling first : spellings) {
-                    if (first == later) continue;
+                    // With a UETR gained, the register lacks the other id.
+                    if (first == later || (hasGainedAUetr && first == Spelling.OTHER_ID)) continue;
                     pairs.add(List.of(plain(false, Field.GIVEN, Field.ABSENT, first), copy));
                     if (!hasGainedAUetr) pairs.add(List.of(plain(true, Field.GIVEN, Field.ABSENT, first), copy));
                 }
@@ -355,6 +377,15 @@ class CopiesTest {
                 var other = new Names(new UUID(8, cents), "U_" + cents, "SPARDEFF", "N_" + cents, "", 0, cents);
                 assertTrue(send(xml(pair.getLast(), other)).contains("ACSC"), pair.toString());
             }
+        }
+
+        private void register(List<AgentEntry> entries) {
+            Plots.enact(
+                    consortium,
+                    consortium.node("core-1"),
+                    new Change.RegisterAgents(entries),
+                    consortium.roster().banks());
+            consortium.runFor(ofSeconds(2));
         }
 
         private static Form plain(boolean hasUetr, Field txId, Field instrId, Spelling agent) {
