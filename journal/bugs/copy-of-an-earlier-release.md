@@ -12,6 +12,8 @@
 
 **What has no fix.** 4.0.0 paid under the hash of a `TxId`, a day and an agent's text X. A message comes that looks new, with those accounts, that amount and the `TxId` T, and X is neither in it nor in the register. In one past the first `TxId` was T, and in the other it was not. Only X could tell them apart, so the name that 4.0.0 left is not one that this message has. The same holds for a lost `InstrId`. A rule must treat both pasts alike, and two different payments must both pay. Only a copy that has gained a UETR, at a bank with over 16 identifiers, is missed for the cost of the search.
 
+A model-run test then paid twice where the copy's own agent was unlisted, or the original gave a member id as `Othr/Id`. All of the payer's identifiers are now tried for those too. It also did so with a copy that has gained a nearby date, which stays open.
+
 **Not chosen.** Holding every like of that day. With `default_accounts`, all payments of one amount between two banks are alike, so a bank that sends no UETR would stop for the rest of the day of its upgrade.
 
 **Cost.** Sound payments are held on the day of an upgrade: 4 of 14,919 in one run of the drill `upgrade`, which has 100 accounts a bank and 99 amounts. The drill resent those unchanged, and would have failed. By arithmetic it could already fail so, for the like of a UETR. It now checks that each hold names a payment with the same accounts and amount, and takes the manual's way out, with the same load and limits. A UETR with no `TxId` now waits for the feed too.
