@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -116,9 +117,22 @@ record Originals(Gateway gateway, Loop loop, Credits credits) {
     private CompletableFuture<Leg> checked(Leg paid, Original quoted, Duration timeout) {
         return gateway.receiptAt(paid.place().height(), paid.place().index(), timeout)
                 .thenApply(receipt -> receipt.operation() instanceof Operation.Transfer transfer
-                                && !IdentifierCheck.allows(quoted, transfer.id(), transfer.reference())
+                                && (!IdentifierCheck.allows(quoted, transfer.id(), transfer.reference())
+                                        || hasAnotherTxId(paid, transfer.reference(), quoted))
                         ? paid.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS)
                         : paid);
+    }
+
+    /// For a short seal that was under way at the switch, which its height does not show.
+    private boolean hasAnotherTxId(Leg paid, Reference seal, Original quoted) {
+        CutOver fourth = gateway.agents().fourth();
+        if (fourth == null || fourth.isNone() || paid.place().height() <= fourth.height()) return false;
+        if (seal.isLongSeal() || Seal.keyIdOf(seal).isEmpty()) return false;
+        return quoted.hasTxId()
+                && quoted.particulars().hasDateAndAgent()
+                && quoted.derivedIds(gateway.genesis().roster()).stream()
+                        .noneMatch(id -> id.equals(paid.id())
+                                || Seal.shortNameIn(seal).equals(OptionalLong.of(Seal.shortName(id))));
     }
 
     /// What is left of a credit's message.

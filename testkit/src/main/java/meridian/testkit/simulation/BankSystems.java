@@ -322,7 +322,8 @@ public final class BankSystems {
         askStatus(gateway, quote, timeout, then);
     }
 
-    private void askStatus(SimGateway gateway, String quote, Duration timeout, Consumer<Verdict> then) {
+    /// The same with any content of its `TxInf`.
+    public void askStatus(SimGateway gateway, String quote, Duration timeout, Consumer<Verdict> then) {
         String pacs028 = "<FIToFIPmtStsReq><TxInf>" + quote + "</TxInf></FIToFIPmtStsReq>";
         var message = Pacs008.readAndKeep(pacs028.getBytes(UTF_8), null, 1)
                 .others()

@@ -25,6 +25,7 @@ import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.sdk.PaymentProof;
 import meridian.protocol.act.Change;
+import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.json.Json;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
@@ -225,6 +226,26 @@ class RefsTest {
 
         assertEquals(Verdict.rejected("AB05", "rejected_by_payee"), banks.send(banks.payer, offerOf(5), xml));
         assertEquals(List.of(), banks.take(banks.payee));
+    }
+
+    @Test
+    void aTxIdIsComparedWithAShortSealThatWasPaidAfterTheSwitch() {
+        long nowMs = consortium.chain().commitAt(consortium.height()).timeMillis();
+        String date = "<IntrBkSttlmDt>" + AgentRegister.dayOf(nowMs) + "</IntrBkSttlmDt>";
+        String xml = lastingOffer().replace("</PmtId>", "<TxId>T</TxId></PmtId>" + date);
+        Ticket ticket = offer(xml);
+        switchRules();
+        banks.systems.judge(banks.payee, ticket, "");
+        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(5), xml));
+
+        String quote = "<OrgnlTxId>T</OrgnlTxId><OrgnlUETR>%s</OrgnlUETR><OrgnlTxRef>%s%s</OrgnlTxRef>"
+                .formatted(ticket.id(), date, xml.replaceAll("(?s).*(<DbtrAgt>.*</DbtrAgt>).*", "$1"));
+        assertEquals(
+                List.of(Verdict.PAID, Verdict.pending("conflicting_identifiers")),
+                Stream.of(quote, quote.replace(">T<", ">U<"))
+                        .map(each -> banks.<Verdict>await(
+                                then -> banks.systems.askStatus(banks.payer, each, ofSeconds(5), then)))
+                        .toList());
     }
 
     @Test
