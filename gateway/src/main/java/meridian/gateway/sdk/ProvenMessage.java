@@ -187,8 +187,11 @@ record ProvenMessage(
                                 translator.payers().genesis())
                         .ifPresent(lines::add);
             require(
-                    payment.message().totalsAgree(),
+                    payment.message().totalsAgree() || !transfer.reference().isLongSeal(),
                     "the header's totals are not what was paid, and no seal covers them; remove them");
+            // Earlier releases left them in their proofs.
+            if (!payment.message().totalsAgree())
+                lines.add("the header's totals are not what was paid, and no seal covers them");
             if (returned != null)
                 lines.add("the file does not show that " + credited
                         + " made the payment that is returned; check that it did");

@@ -42,6 +42,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /// What a ref binds, on a ledger that switches to version 4 of the rules.
 class RefsTest {
@@ -150,6 +151,14 @@ class RefsTest {
         assertEquals(
                 List.of("ACSC", "ACSC", "refused"),
                 Stream.of(old, underWay, late).map(this::verify).toList());
+    }
+
+    /// Release 4.0.0 wrote such proofs for a resend of a part of a bulk.
+    @Test
+    void anOldProofPassesWithTheTotalOfItsBulk() {
+        var proof = (ObjectNode) proofByShortSeal(1);
+        String message = Json.text(proof, "message").replace("</GrpHdr>", "<CtrlSum>9</CtrlSum></GrpHdr>");
+        assertEquals("ACSC", verify(proof.put("message", message)));
     }
 
     /// Its one handover could as well be the switch to version 3.
