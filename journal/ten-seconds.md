@@ -46,8 +46,9 @@ cannot give a thread its priority back. So `JvmNumbers` writes the four numbers 
 | The first three changes | 0.55 | 10.6, 11.7, 11.3 | 17, 16, 9 |
 | And the slow start, with the economies ending after 8 to 10 s | 0.65 | 10.3, 13.0, 21.9 | Not between the rounds |
 | All five | 0.73 | 16.6, 20.3, 34.6 | Not between the rounds |
+| All five, `ad5d63a3` | 0.60 | 11.5, 12.8, 11.8 | Only after the last round, in 16 |
 
-The last two rows ended with unfinished transfers, and no run had a wrong answer. A slow start feeds itself: the backlog is not gone by the next kill, which leaves more to replay,
+The third and fourth rows ended with unfinished transfers, and no run had a wrong answer. A slow start feeds itself: the backlog is not gone by the next kill, which leaves more to replay,
 and the standbys begin to load after 12 s whether or not banks pay.
 
 ## What failed, or was not built
