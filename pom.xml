@@ -84,7 +84,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- Several forks run at once, and each would grow to a quarter of the machine. -->
+          <argLine>-Xmx6g -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30 -XX:G1PeriodicGCInterval=20000 --enable-native-access=ALL-UNNAMED</argLine>
           <!-- Production runs without assertions, so no check may depend on them. -->
           <enableAssertions>false</enableAssertions>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

@@ -10,4 +10,6 @@
 
 Ledger time alone had been rejected earlier, since a block is certified long after its time in an overload, and gateways would refuse while the ledger runs. So no certificate is dated before the last news. That also undoes a wrong clock at the second certificate.
 
+**What is left.** A model-run test of the clients showed that pushes which waited in a socket, or answer a new subscription, are still dated now. So a gateway that wakes or reconnects in an outage takes writes for 2 s. `norDoesOneThatWakesInIt` is expected to fail.
+
 **Test.** `PromptRefusalTest`, for a writer, a spare and a gateway that starts in the outage: 24 of its 36 cases failed before.

@@ -18,7 +18,6 @@ import {
   failureSchema,
   GatewayError,
   jsonOf,
-  LONGEST_WAIT_MS,
   type Query,
   type Reply,
   request,
@@ -284,7 +283,8 @@ export class Gateway {
     const call = { method: "GET", path, query, until: this.#deadline() };
     const attempt = (url: string, unwanted: AbortSignal) => request(url, this.#options.token, call, unwanted);
     const suffices = ({ status }: Reply) => status === 200;
-    const reply = await this.#addresses.call(attempt, serves, suffices, isRejection, LONGEST_WAIT_MS);
+    const silenceMs = (call.until - performance.now()) / 3;
+    const reply = await this.#addresses.call(attempt, serves, suffices, isRejection, silenceMs);
     if (reply.status !== 200) jsonOf(reply, (height) => this.#told(height));
     const report = reportIn(reply);
     this.#told(report.next.height - 1n);

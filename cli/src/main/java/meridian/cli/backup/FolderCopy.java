@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import meridian.cli.Progress;
-import meridian.replica.storage.BlockLog;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +79,7 @@ final class FolderCopy {
             // The node cuts a file down after deleting it, unless it is locked.
             try (var held = FileChannel.open(source);
                     var _ = held.lock(0, Long.MAX_VALUE, true)) {
-                if (BlockLog.FOLDERS.contains(String.valueOf(Path.of(file).getParent())))
-                    ReadableSectors.copy(held, copy);
+                if (file.matches("(blocks|backfill|block-index|epochs)/.*")) ReadableSectors.copy(held, copy);
                 else copyWhole(source, copy);
             }
             Files.setLastModifiedTime(copy, changed);

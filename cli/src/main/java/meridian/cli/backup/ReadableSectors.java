@@ -9,8 +9,8 @@ import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.apache.commons.io.IOUtils;
 
-/// Copies a file of the block log as its node reads it, with zeros for a bad sector. Such a file stays in use after its
-/// blocks have been fetched again, and the backup's check tells whether they have.
+/// Copies a file of a log as its node reads it, with zeros for a bad sector. Such a file stays in use after its
+/// records have been fetched again, and the backup's check tells whether they have.
 final class ReadableSectors {
     private static final int SECTOR_BYTES = 4096;
     private static final int STEP_BYTES = 256 * SECTOR_BYTES;

@@ -9,9 +9,12 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import meridian.client.Await;
+import meridian.client.Reasons;
+import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
@@ -44,6 +47,7 @@ public final class Exchange {
     private final Tray tray;
     private final Desk desk;
     private final Verdicts verdicts;
+    private final BooleanSupplier isStalled;
     private final Courier courier;
     private final Notices notices;
     private final Offering offering;
@@ -79,6 +83,7 @@ public final class Exchange {
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
         desk = new Desk(gateway, loop, helpers, store, spool, translator, tray, post, unreadable, letters);
         vouchers = new Vouchers(gateway, loop, keys, offers);
+        isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
         verdicts = new Verdicts(gateway, loop, desk, translator);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
         notices = new Notices(gateway, loop, post, desk.credits(), tray, spool, unreadable, letters);
@@ -163,7 +168,10 @@ public final class Exchange {
     }
 
     /// Takes the bank's verdicts, and says where each one's payment stands. One that means no single payment has no id.
+    /// A gateway that has stalled could not send them, so it leaves them to the other.
     public CompletableFuture<List<Pacs002.Entry>> judge(List<SystemVerdict> said, Duration timeout) {
+        if (isStalled.getAsBoolean())
+            return CompletableFuture.failedFuture(new UnavailableException("the gateway has stalled"));
         return onLoop(() -> verdicts.take(said, timeout));
     }
 

@@ -9,7 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import meridian.gateway.exchange.Ticket;
+import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
@@ -32,6 +35,23 @@ class AcceptedOffersTest {
     @Test
     void andAnyOtherThatEndsBeforeItsDeadline() {
         assertPaidAfterAnOutageOf(ofMillis(3500));
+    }
+
+    @Test
+    void aGatewayWhoseDiskHangsTakesNoVerdictSoThatTheOtherGetsIt() {
+        SimGateway payee = warmPayee();
+        payee.holdHeightsUntil(new CompletableFuture<>());
+        consortium.runFor(ofSeconds(1));
+        var _ = payee.core().facts(0, ofSeconds(1));
+        consortium.runFor(ofSeconds(3));
+
+        var answers = new ArrayList<Pacs002.Entry>();
+        String verdict = """
+                <FIToFIPmtStsRpt><TxInfAndSts><OrgnlTxId>T</OrgnlTxId><TxSts>RJCT</TxSts></TxInfAndSts></FIToFIPmtStsRpt>
+                """;
+        banks.systems.judge(payee, verdict, answers::addAll);
+        consortium.runFor(ofSeconds(3));
+        assertEquals(List.of(), answers);
     }
 
     @Test

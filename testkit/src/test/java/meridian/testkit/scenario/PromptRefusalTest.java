@@ -8,11 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import meridian.protocol.operation.Operation;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -52,6 +55,22 @@ class PromptRefusalTest {
         gateway.restart();
         assertFalse(
                 consortium.runUntil(ofSeconds(5), () -> gateway.core().status().quorum()));
+    }
+
+    @Test
+    @KnownBug("it was taken")
+    void norDoesOneThatWakesInIt() {
+        Consortium consortium = Simulation.withSeed(1).cores(4).start();
+        consortium.runFor(ofSeconds(1));
+        SimGateway gateway = consortium.bank(0).gateway();
+        gateway.pause();
+        loseTheQuorum(consortium, 0);
+        consortium.runFor(ofSeconds(5));
+        gateway.resume();
+        consortium.runFor(ofMillis(1200));
+
+        boolean isRefused = isRefused(consortium);
+        ExpectedFailure.promise(() -> assertTrue(isRefused, "it was taken"));
     }
 
     private static void loseTheQuorum(Consortium consortium, int phase) {
