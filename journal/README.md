@@ -182,3 +182,5 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [early-drill-figures](early-drill-figures.md): Early figures for proofs, catching up and execution.
 - [operating-figures](operating-figures.md): Figures for operators.
 - [release-2-figures](release-2-figures.md): Figures from 2.0.0 until just before 4.0.0.
+- [ten-seconds](ten-seconds.md): Where the CPU goes after a blackout, and what was changed.
+- [time-as-a-room](time-as-a-room.md): A bound in time on a gateway process's open writes.

@@ -354,6 +354,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [audit-passes-doctored-outcomes](audit-passes-doctored-outcomes.md): `audit` and `node restore` accepted a history with doctored outcomes.
 - [backup-with-a-gap-unproved](backup-with-a-gap-unproved.md): `check-backup` and `restore` accepted made-up blocks below a gap.
 - [bad-sector-stops-a-node](bad-sector-stops-a-node.md): One unreadable sector among old blocks stopped a node at every start.
+- [bad-sector-stops-backups](bad-sector-stops-backups.md): After a bad sector was repaired, its node could not be backed up.
 - [bytes-of-another-bank](bytes-of-another-bank.md): The SDK's bulk form debited an account that nobody had named.
 - [cent-ends-a-payment](cent-ends-a-payment.md): A third bank's cent had a payment rejected.
 - [cent-hid-a-credit](cent-hid-a-credit.md): A third bank's cent hid a credit.
@@ -385,33 +386,47 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [drafted-return-breaks-the-schema](drafted-return-breaks-the-schema.md): A drafted return broke its schema.
 - [duplicate-after-the-weekend](duplicate-after-the-weekend.md): A flagged duplicate paid again two to five days after the cut-over.
 - [duties-wait-for-the-slowest-bank](duties-wait-for-the-slowest-bank.md): No planned stop while one bank of a process was being restored.
+- [ended-offers-outside-the-budget](ended-offers-outside-the-budget.md): Ended offers and their outcomes were outside the heap's budget.
 - [equally-slow-disks](equally-slow-disks.md): With equally slow disks, members were swapped out in turn.
 - [expired-client-authority](expired-client-authority.md): An expired `client_ca` still vouched for callers.
 - [expired-id-pays](expired-id-pays.md): An id that had been called expired was paid.
 - [export-gives-up-early](export-gives-up-early.md): An export gave up after half a second.
+- [fast-clock-vouches](fast-clock-vouches.md): A participant's fast clock let its cancelled report vouch for it.
+- [feed-at-an-early-height](feed-at-an-early-height.md): With no quorum, the feed could not be read at an early answer's height.
 - [feed-index-lost](feed-index-lost.md): A reader of the feed could be sent back to the start of its height.
 - [files-weigh-more-than-charged](files-weigh-more-than-charged.md): A large pacs.008 took far more memory than it was charged.
+- [filters-beyond-their-allowance](filters-beyond-their-allowance.md): Many banks' id filters could outgrow the machine.
 - [final-on-one-disk](final-on-one-disk.md): A return was final while one disk had its message.
 - [first-report-in-a-second-ceremony](first-report-in-a-second-ceremony.md): A second ceremony got a bank's report for the first.
 - [flooded-inbox](flooded-inbox.md): One bank's offers kept all others out of an inbox.
+- [folder-left-behind-reports](folder-left-behind-reports.md): A ceremony took the folder that a node had left behind for that node.
 - [foreign-and-dropped-tables](foreign-and-dropped-tables.md): A statement lacked a day's entries, and a hold was never placed.
 - [four-banks-fill-the-room](four-banks-fill-the-room.md): Four banks could shut a fifth out of payments by message.
 - [gaps-in-the-hold-on-floods](gaps-in-the-hold-on-floods.md): The hold on a flooding bank had three gaps.
+- [garbage-slows-neighbours](garbage-slows-neighbours.md): One bank's invalid arrays or waiting headers could triple another's p99.
 - [half-an-answer](half-an-answer.md): A caller that had closed its side got half an answer.
 - [hand-over-to-a-useless-standby](hand-over-to-a-useless-standby.md): A hand-over took away a vote that the quorum needed.
+- [hold-under-an-offered-id](hold-under-an-offered-id.md): A posted hold could not be returned if an offer had had its id.
 - [hold-unreadable-in-an-outage](hold-unreadable-in-an-outage.md): An open hold could not be looked up while its posting was stuck.
 - [horizon-hides-a-cut](horizon-hides-a-cut.md): With a horizon, a cut index was never noticed.
+- [hung-merges-stop-neighbours](hung-merges-stop-neighbours.md): One bank's hung merges could stop the other banks' indexes.
 - [inbox-command-loses-a-file](inbox-command-loses-a-file.md): `message inbox` could lose a message that it had acknowledged.
 - [killed-move-leaves-its-node-down](killed-move-leaves-its-node-down.md): A `bank move` that was killed in its restart could not be run again.
 - [killed-report-leaves-letters-aside](killed-report-leaves-letters-aside.md): A killed `restart report --abandon-branch` could leave waiting messages aside.
+- [largest-request-leaves-no-names](largest-request-leaves-no-names.md): The largest request left no names for its copies.
 - [late-offer-rejected-by-payee](late-offer-rejected-by-payee.md): A late offer was said to be rejected by its payee.
+- [late-receipts-never-open](late-receipts-never-open.md): A gateway that heard the members late never opened.
+- [late-short-seal-not-compared](late-short-seal-not-compared.md): A status request with another `TxId` got `ACSC` just after the switch.
 - [later-bank-misnamed](later-bank-misnamed.md): A statement called a bank `bank 5`.
+- [liar-congests-for-long](liar-congests-for-long.md): A liar's own bank could buy it 2 s for a block.
 - [liar-leads-twice](liar-leads-twice.md): With a dark site, one liar could hold a transfer for over a second.
 - [live-return-cancelled](live-return-cancelled.md): A live return was cancelled with `DS02`.
 - [long-page-starves-an-offer](long-page-starves-an-offer.md): On a slow machine, one bank's bulks kept another's offers from being paid.
 - [lookup-refused-after-a-start](lookup-refused-after-a-start.md): A paid id's lookup got 503 after a start in an outage.
+- [loopback-is-no-disk](loopback-is-no-disk.md): Two copies on one disk made a message final.
 - [loose-day-in-one-order](loose-day-in-one-order.md): A redated duplicate that overtook its original paid beside it.
 - [lowered-quota-stops-others](lowered-quota-stops-others.md): Lowering one bank's quota stopped all others from opening accounts.
+- [lowered-share-reaches-back](lowered-share-reaches-back.md): A lowered share of the log held a bank for a burst of long ago.
 - [many-files-at-once](many-files-at-once.md): Many banks' files at once ended a shared gateway process.
 - [messages-after-a-full-disk](messages-after-a-full-disk.md): After a full disk, waiting messages were no longer sent.
 - [messages-fall-behind](messages-fall-behind.md): Messages fell behind for good.
@@ -420,12 +435,17 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [misspelt-link](misspelt-link.md): A misspelt link paid half of its group.
 - [names-stall-a-gateway](names-stall-a-gateway.md): Looking up names stalled a gateway that was short of cores.
 - [neighbours-letters](neighbours-letters.md): Messages of one bank harmed its neighbours in a process.
+- [newcomer-closed-unread](newcomer-closed-unread.md): New connections were reset with their whole request unread.
+- [no-certificate-in-sight](no-certificate-in-sight.md): A node that was killed while it caught up could seem to hold no certificate.
 - [no-offers-after-a-ceremony](no-offers-after-a-ceremony.md): After a ceremony a bank could not be paid by message.
 - [node-finishes-its-change](node-finishes-its-change.md): A killed `rotate-node-key` or `bank move` left its node cut off.
 - [offer-held-by-a-payment-elsewhere](offer-held-by-a-payment-elsewhere.md): An offer was held by an earlier release's payment to another bank.
+- [offers-ran-out-before-any-was-refused](offers-ran-out-before-any-was-refused.md): In an overload, offers ran out before any was refused.
 - [offers-under-one-id](offers-under-one-id.md): Offers under one id held up another bank's messages.
 - [old-rate-blocks-swaps](old-rate-blocks-swaps.md): After `silence_millis` was lowered, dead members kept their seats.
+- [one-denial-ends-the-inbox](one-denial-ends-the-inbox.md): One gateway's 401 ended the reading of an inbox.
 - [one-word-ends-views](one-word-ends-views.md): Fewer than f+1 members ended view after view.
+- [operating-call-refused](operating-call-refused.md): An operating call got 429 when its bank's memory or connections were full.
 - [original-id-unchecked](original-id-unchecked.md): A return's `original_id` was only its sender's word.
 - [other-statement-under-its-id](other-statement-under-its-id.md): A ceremony changed a statement under the same ids.
 - [owed-credits-at-a-restart](owed-credits-at-a-restart.md): A restart dropped the credits that an inbox had owed for ten minutes.
@@ -439,12 +459,16 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [pending-transfers-shed](pending-transfers-shed.md): An overloaded gateway dropped transfers that it had called `pending`.
 - [piece-removed-under-a-backup](piece-removed-under-a-backup.md): A backup lost a piece to its twin's tidying.
 - [placeholder-changes-the-id](placeholder-changes-the-id.md): Adding or dropping `NOTPROVIDED` paid again.
+- [placeholder-hides-a-payment](placeholder-hides-a-payment.md): `NOTPROVIDED` as `OrgnlMsgId` got true returns rejected.
 - [plain-reference-reads-as-a-seal](plain-reference-reads-as-a-seal.md): A plain transfer showed in the inbox as an accepted payment.
 - [proof-of-consent-forged](proof-of-consent-forged.md): A payer could forge the proof that a bank accepted a pacs.008.
+- [proof-omits-lapse-and-payer](proof-omits-lapse-and-payer.md): A proof did not say that its acceptance had ended, or that its message was another bank's.
 - [proof-silent-on-additions](proof-silent-on-additions.md): A proof was silent on what had been added to its message.
 - [read-outlives-its-gateway](read-outlives-its-gateway.md): An SDK read never ended if its gateway was closed.
 - [readmission-ends-suspension](readmission-ends-suspension.md): Readmitting a bank ended its suspension.
+- [reads-beyond-a-quorums-reach](reads-beyond-a-quorums-reach.md): A gateway that reached no quorum could pay but not read.
 - [redirected-recall](redirected-recall.md): A recall was `delivered` to a bank that never got it.
+- [ref-of-128-bits](ref-of-128-bits.md): A payer could fit two offers to one verdict with 2^64 work.
 - [refusal-comes-late](refusal-comes-late.md): A gateway can refuse later than 2 s into an outage.
 - [refused-by-an-old-register](refused-by-an-old-register.md): A restarted gateway rejected sound offers with `DNOR`.
 - [reinstated-bank-called-suspended](reinstated-bank-called-suspended.md): An offer to a reinstated bank was rejected for its suspension.
@@ -452,6 +476,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [repair-keeps-the-spare-out](repair-keeps-the-spare-out.md): A bank paid nothing while its writer's index was repaired.
 - [report-loses-verdicts](report-loses-verdicts.md): `message send --report` lost the payees' signed verdicts.
 - [report-misdates-opening-balance](report-misdates-opening-balance.md): A camt.052 dated its opening balance by UTC.
+- [report-stays-at-a-cut-off-gateway](report-stays-at-a-cut-off-gateway.md): TypeScript's reports never left a gateway that was cut off.
 - [reports-on-a-bad-disk](reports-on-a-bad-disk.md): A report got 500 on a full disk, and no answer on a hung one.
 - [reports-refuse-each-other](reports-refuse-each-other.md): `day positions` was refused for memory at an idle gateway.
 - [resend-pays-a-stranger](resend-pays-a-stranger.md): A resend paid a stranger at another bank.
@@ -460,21 +485,28 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [respaced-copy-of-an-old-payment](respaced-copy-of-an-old-payment.md): What 2.0.0 paid with surplus spaces paid again once tidied.
 - [restamped-offer](restamped-offer.md): A restamped offer kept the old deadline.
 - [retired-device-blocks-a-report](retired-device-blocks-a-report.md): A bank that had destroyed its old governance key could not report.
+- [return-after-a-directory-change](return-after-a-directory-change.md): A true return was rejected after a change of the directory.
 - [return-gains-its-name](return-gains-its-name.md): A return that gained or lost its `RtrId` paid again.
 - [return-names-another-recipient](return-names-another-recipient.md): A return that named another recipient was paid.
 - [return-names-two-payments](return-names-two-payments.md): A return that named two payments paid one of them back.
 - [return-paid-after-its-call](return-paid-after-its-call.md): A return that is paid after a long outage sends no message.
 - [return-quotes-another-payment](return-quotes-another-payment.md): A return was paid though not all that it quoted was its payment's.
 - [revoked-key-comes-back](revoked-key-comes-back.md): A revoked key came back into force.
+- [rival-offer-holds-an-acceptance](rival-offer-holds-an-acceptance.md): Another bank's offer held an accepted one back until it ran out.
 - [roll-call-shuts-out-a-new-key](roll-call-shuts-out-a-new-key.md): Beside release 4.0.0, an open order of size kept a node from a new key.
 - [roster-questions](roster-questions.md): One participant's questions for the roster held up every payment.
+- [sdk-flood-not-held](sdk-flood-not-held.md): A flood through the SDK was not slowed for its neighbours.
 - [seal-of-144-bits](seal-of-144-bits.md): A payer could make two messages for one seal with 2^72 work.
+- [short-seal-after-the-switch](short-seal-after-the-switch.md): A payment with a short seal was lost to its payee after the switch.
 - [shortened-hold](shortened-hold.md): A hold's lookup gave an expiry that it no longer had.
 - [silent-participant-voided](silent-participant-voided.md): A ceremony could void a silent participant's certificate unasked.
+- [slow-bank-refuses-a-neighbours-file](slow-bank-refuses-a-neighbours-file.md): One bank's slow disk had its neighbour's file refused.
+- [slow-swap-stops-the-ledger](slow-swap-stops-the-ledger.md): A swap for slowness or crowding could stop a working ledger.
 - [spare-drops-rivals](spare-drops-rivals.md): Copies that raced through a spare both paid before version 3.
 - [spare-floor-unconfirmed](spare-floor-unconfirmed.md): A spare on a new disk read below its last life's answers.
 - [spare-without-client-ca](spare-without-client-ca.md): `add-spare` made a spare that could not start.
 - [stale-pin-per-file](stale-pin-per-file.md): A stale PIN was tried once for each file that held it.
+- [stalled-gateway-takes-verdicts](stalled-gateway-takes-verdicts.md): A gateway whose disk hung took verdicts that it could not send.
 - [stamp-zone-misdescribed](stamp-zone-misdescribed.md): The manual said that `stamp_zone` matters only at an upgrade.
 - [status-by-uetr-denies-a-copy](status-by-uetr-denies-a-copy.md): A pacs.028 with a UETR denied a copy that had paid without it.
 - [status-denies-a-copy](status-denies-a-copy.md): A pacs.028 said `RJCT` although a copy with a UETR paid.
@@ -512,4 +544,5 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [voided-roster-stays-pinned](voided-roster-stays-pinned.md): A node went on admitting peers by a voided roster.
 - [voided-votes-outlive-a-ceremony](voided-votes-outlive-a-ceremony.md): A key that had voted in voided epochs convicted its honest node, or stopped the ledger.
 - [withheld-votes-start-a-storm](withheld-votes-start-a-storm.md): A liar that sent only some of its votes started a storm of view changes.
+- [work-runs-out-of-time-together](work-runs-out-of-time-together.md): Many banks' files, arrays or reports all ran out of time together.
 - [young-ledger-replays-everything](young-ledger-replays-everything.md): A large young ledger restarted from its genesis.

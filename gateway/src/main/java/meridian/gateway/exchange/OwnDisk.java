@@ -1,11 +1,13 @@
 package meridian.gateway.exchange;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -66,12 +68,22 @@ final class OwnDisk {
     private boolean holdsBlocksOf(String member) {
         for (Path above = paymentKey.getParent(); above != null; above = above.getParent()) {
             if (hasBlocks(above.resolve(member, "data"))) return true;
+            if (Files.exists(above.resolve("genesis.json")) && isInAFolderBeside(above, member)) return true;
         }
         Path own = data.getParent();
         for (Path named = own; own != null && named != null && named.getParent() != null; named = named.getParent()) {
             if (hasBlocks(named.resolveSibling(member).resolve(named.relativize(own)))) return true;
         }
         return false;
+    }
+
+    /// As where each bank of a trial has a folder of its own on one machine.
+    private boolean isInAFolderBeside(Path cluster, String member) {
+        try (Stream<Path> banks = Files.list(cluster.resolve(".."))) {
+            return banks.anyMatch(bank -> hasBlocks(bank.resolve(member, "data")));
+        } catch (IOException | UncheckedIOException _) {
+            return false;
+        }
     }
 
     private boolean hasBlocks(Path folder) {

@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import meridian.client.Await;
+import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.exchange.Courier;
@@ -444,11 +445,13 @@ public final class BankSystems {
         if (!gateway.isUp() || gateway.isPaused() || gateway.core().agents().cutOver() == null) return;
         gateway.process().run(() -> {
             Gateway before = gateway.core().untilRestart();
+            boolean hasStalled = before.status().problem().equals(Reasons.STALLED);
             // A step of its own, since a future would swallow a failed check.
             var _ = request.apply(lifeOf(gateway))
                     .whenComplete((value, failure) -> consortium.after(Duration.ZERO, () -> {
-                        // Like the gateway's death, news of a restart leaves its open calls to be made again.
-                        if (failure != null && before.isOutdated() && isUnavailable(failure)) return;
+                        // Like the gateway's death, a stall or news of a restart leaves its open calls to be made
+                        // again.
+                        if (failure != null && (before.isOutdated() || hasStalled) && isUnavailable(failure)) return;
                         if (failure != null) throw new AssertionError(gateway + " failed a message", failure);
                         then.accept(value);
                     }));
