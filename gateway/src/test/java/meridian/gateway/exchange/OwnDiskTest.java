@@ -45,6 +45,18 @@ class OwnDiskTest {
     }
 
     @Test
+    void soItDoesIfTheMembersAreInTheFolderOfABankBesideItsOwn() throws IOException {
+        Path data =
+                Files.createDirectories(sandbox.resolve("Birch/c/data/blocks")).resolveSibling("ledger-" + LEDGER);
+        Files.createFile(data);
+        Path own = Files.createDirectories(sandbox.resolve("Alder/gateway/data/Alder"));
+        Files.createFile(sandbox.resolve("Alder/genesis.json"));
+
+        assertTrue(new OwnDisk(own, sandbox.resolve("Alder/payment.key"), LEDGER, () -> List.of("a", "b", "c", "d"))
+                .holdsLedger());
+    }
+
+    @Test
     @EnabledOnOs(OS.LINUX)
     void twoProcessesOnOneDiskGiveItOneName() throws IOException {
         assertNotEquals(Spool.UNNAMED, diskOf("gateway").name());

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.client.Answer;
+import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
@@ -159,6 +160,23 @@ class EarlyHeightsTest extends ReadsAtTwoGateways {
         requireProven(balance);
         assertEquals(1000, balance.join().state().orElseThrow().balance());
         requireProven(spare.core().withOwnFloor().feed(1, 0, 1, ofSeconds(2)));
+    }
+
+    @Test
+    @KnownBug("nothing was proven")
+    void aBalanceCanBeReadAtACommitThatOnlyTheGatewayHas() {
+        consortium.runFor(ofSeconds(1));
+        consortium
+                .network()
+                .drop(sent -> !sent.isTo(writer)
+                        && sent.message().statements().stream()
+                                .anyMatch(signed -> signed.statement() instanceof Commit));
+        long height = await(writer.submit(transfer(), null, Await.COMMIT, ofSeconds(5)))
+                .height();
+        assertTrue(height > 0);
+        loseTheQuorum();
+
+        ExpectedFailure.promise(() -> requireProven(writer.balance(alice.id(), height, true)));
     }
 
     private long answerEarlyAndLoseTheCommits() {
