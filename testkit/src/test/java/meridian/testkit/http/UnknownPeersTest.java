@@ -13,6 +13,7 @@ import meridian.protocol.roster.Roster;
 import meridian.transport.io.Addresses;
 import meridian.transport.network.NetworkThreads;
 import meridian.transport.network.TlsNetwork;
+import meridian.transport.process.DurableFiles;
 import meridian.transport.process.KeyFile;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,7 @@ class UnknownPeersTest {
             for (String node : List.of(SmallLedger.WATCHER, "core-4", "core-3", "core-2", ASKED.name()))
                 ledger.stop(node);
             Files.delete(dir.resolve("opening"));
+            DurableFiles.deleteTree(dir.resolve(ASKED.name()).resolve("snapshots"));
             if (!hasKeptIt) Files.delete(dir.resolve(ASKED.name()).resolve("pinned"));
             ledger.start(ASKED.name());
 
