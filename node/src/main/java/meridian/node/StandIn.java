@@ -52,8 +52,8 @@ final class StandIn {
             }
             Disk other = FileDisk.at(folder);
             PublicKey offered = SigningRecord.keyIn(other, Ed25519.SCHEME);
-            if (offered != null && !offered.equals(own)) return other;
-            // The data folder is a copy that is about to overtake it, or its key was destroyed.
+            if (offered != null && !offered.equals(own) && isCurrent()) return other;
+            // Its key was destroyed, or its record is overtaken, or is about to be by this copy of its folder.
             unlink();
         } catch (IOException | UncheckedIOException | StartupException e) {
             LOG.log(Level.INFO, "the voting key is kept only in " + data + ": " + e.getMessage());
@@ -66,6 +66,19 @@ final class StandIn {
         return Files.exists(keyUnder(folder))
                 && Files.exists(keyUnder(data))
                 && Files.isSameFile(keyUnder(folder), keyUnder(data));
+    }
+
+    /// Either all its files have their first names, or their folder is gone. Otherwise that folder has gone on alone,
+    /// as it does under release 4.0.0.
+    private boolean isCurrent() throws IOException {
+        for (Path entry : recordUnder(folder)) {
+            if (Files.isRegularFile(entry) && hasOtherName(entry) != hasOtherName(keyUnder(folder))) return false;
+        }
+        return true;
+    }
+
+    private static boolean hasOtherName(Path file) throws IOException {
+        return (int) Files.getAttribute(file, "unix:nlink") > 1;
     }
 
     /// All anew, since a crash may have come between a file's two names. The key comes last.

@@ -18,6 +18,7 @@ import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.PublicKey;
 import meridian.replica.port.Disk;
 import meridian.replica.signing.SigningRecord;
+import meridian.replica.storage.RecordLog;
 import meridian.server.process.Resources;
 import meridian.transport.process.FolderLock;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +106,22 @@ class StandInTest {
 
         assertNull(offeredTo("volume"));
         assertEquals(fresh, SigningRecord.keyIn(FileDisk.at(home.resolve("empty")), Ed25519.SCHEME));
+    }
+
+    /// That release replaces a last segment which is empty, so the second names show no gap.
+    @Test
+    void norOnceItHasRunUnderAReleaseThatKnowsOfNone() {
+        start("empty", (disk, _) -> {
+            PublicKey key = makeKey(disk);
+            RecordLog.open(journalIn(disk), 4096, random).close();
+            return key;
+        });
+        try (var log = RecordLog.open(journalIn(FileDisk.at(home.resolve("empty"))), 4096, random)) {
+            log.append(new byte[] {1});
+            log.sync();
+        }
+
+        assertNull(offeredTo("volume"));
     }
 
     private @Nullable PublicKey offeredTo(String folder) {

@@ -169,7 +169,7 @@ public final class RestartCommand extends CommandGroup {
             try (var node = party.stopBestNode(noneHasABlock)
                     .orElseThrow(
                             () -> new CommandFailure("no node here holds the ledger, so another bank must plan"))) {
-                var rehearsal = node.rehearse();
+                var rehearsal = node.rehearse(List.of());
                 Roster roster = rehearsal.roster();
                 Plan plan = rehearsal.plan(
                         given.stream().map(each -> each.under(roster, domain)).toList(),
@@ -429,7 +429,7 @@ public final class RestartCommand extends CommandGroup {
                             + " without this restart, so the old committee has gone on, or another restart was finished");
         }
         boolean isBehind = node.isBehind(plan);
-        var rehearsal = node.rehearse();
+        var rehearsal = node.rehearse(plan.handovers());
         try {
             rehearsal.confirm(plan, reports);
         } catch (MalformedException e) {

@@ -56,7 +56,7 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
         Plan plan = rounds.plan();
         boolean isStuck = node.isBehind(plan)
                 && banks.stream().allMatch(bank -> new Promises(bank).voter().last() != null);
-        var rehearsal = node.rehearse();
+        var rehearsal = node.rehearse(plan.handovers());
         rehearsal.requireLatestRoster(plan);
         try {
             rehearsal.confirm(plan, reports);

@@ -19,6 +19,7 @@ import meridian.node.platform.FileDisk;
 import meridian.node.platform.ThreadPlatform;
 import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.StoppedReplica;
@@ -78,9 +79,9 @@ final class StoppedNode implements AutoCloseable {
         return store.epochs();
     }
 
-    Rehearsal rehearse() throws IOException {
+    Rehearsal rehearse(List<Handover> handovers) throws IOException {
         Terminal.note("Loading the state of " + name());
-        return new Rehearsal(replica(), System.currentTimeMillis());
+        return new Rehearsal(replica(), System.currentTimeMillis(), handovers);
     }
 
     /// Waits for work on the node's loops, unless they stop first.

@@ -13,6 +13,9 @@ public interface FollowerListener {
     /// The state was loaded, or replaced by a transfer. Blocks that were handed over before this are forgotten.
     default void restored(Restored state) {}
 
+    /// A rehearsal will load no state, since the stored handovers do not lead to its snapshot. On the snapshot loop.
+    default void lacksHandovers() {}
+
     /// A transfer of another state has begun, or waits for its proof and has seen a later state. The roster is
     /// certified, but not yet shown to follow on this node's own blocks. On the snapshot loop.
     default void fetching(Commit commit, Roster roster) {}

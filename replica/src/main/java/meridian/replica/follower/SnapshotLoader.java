@@ -101,6 +101,10 @@ final class SnapshotLoader {
             load(state, assembled);
             return;
         }
+        if (follower.rehearses()) {
+            follower.announce(FollowerListener::lacksHandovers);
+            return;
+        }
         follower.withBlocks(blocks -> {
             if (blocks.hasUnreadHandovers())
                 store.loop().after(HANDOVERS_PAUSE, () -> step(state, () -> open(state, assembled)));

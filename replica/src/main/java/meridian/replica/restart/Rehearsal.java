@@ -37,7 +37,7 @@ import meridian.replica.storage.StoredBlock;
 import org.jspecify.annotations.Nullable;
 
 /// Plays a restart on a stopped node's own state, which is how a bank knows that the result it signs is true. The
-/// node's disk changes only in [#install].
+/// node's ledger changes only in [#install].
 public final class Rehearsal {
     private final StoppedReplica node;
     private final long nowMillis;
@@ -49,10 +49,17 @@ public final class Rehearsal {
     private final CompletableFuture<Boolean> installed = new CompletableFuture<>();
     private final Restored base;
 
+    /// For drawing up a plan.
+    public Rehearsal(StoppedReplica node, long nowMillis) {
+        this(node, nowMillis, List.of());
+    }
+
     /// Loads the node's state.
     ///
     /// @param nowMillis no block of a report may be much later than this
-    public Rehearsal(StoppedReplica node, long nowMillis) {
+    /// @param handovers the plan's, in case the node has lost some
+    public Rehearsal(StoppedReplica node, long nowMillis, List<Handover> handovers) {
+        node.restoreHandovers(handovers);
         this.node = node;
         this.nowMillis = nowMillis;
         follower = node.newFollower();
@@ -357,6 +364,14 @@ public final class Rehearsal {
         @Override
         public void durable(long height) {
             if (!executed.isEmpty() && height >= executed.lastKey()) installed.complete(true);
+        }
+
+        @Override
+        public void lacksHandovers() {
+            restored.completeExceptionally(
+                    new MalformedException(
+                            node.name()
+                                    + " has lost handovers that its state needs: let it fetch them from any node, or name another --node"));
         }
 
         @Override

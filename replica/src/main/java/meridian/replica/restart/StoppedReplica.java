@@ -11,6 +11,7 @@ import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.evidence.Charge;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.EpochChain;
+import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.ResultCertificate;
@@ -66,6 +67,10 @@ public record StoppedReplica(
 
     public Rivals provedForks() {
         return Rivals.ofForks(new CaseFiles(platform.disk()).forks());
+    }
+
+    void restoreHandovers(List<Handover> offered) {
+        new LostHandovers(openBlocks(), offered).restore();
     }
 
     private BlockStore openBlocks() {

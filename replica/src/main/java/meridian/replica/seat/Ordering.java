@@ -217,6 +217,7 @@ public final class Ordering implements Part {
         loop.post(() -> {
             succession.logged(height);
             journal.release(height);
+            fence.logged(height);
             reconsiderSeat();
             if (service != null) service.signWhatIsDecided();
         });

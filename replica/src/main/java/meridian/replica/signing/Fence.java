@@ -50,6 +50,10 @@ public final class Fence {
 
     private long inheritedHeight;
     private @Nullable Commit missedRestart;
+
+    /// The note of a missed restart may reach the disk after the key was compared, but before any block above this.
+    private long noteDueHeight = Long.MAX_VALUE;
+
     private @Nullable Roster roster;
     private @Nullable RestartCheck check;
     private @Nullable RestartCheck earlierCheck;
@@ -116,9 +120,15 @@ public final class Fence {
             fence("its key has signed before a restart ceremony that voided this node's blocks");
             return true;
         }
-        platform.disk().delete(Departure.KEY_IN_DOUBT);
-        platform.disk().sync();
+        forgetDoubts(List.of(Departure.KEY_IN_DOUBT));
         return false;
+    }
+
+    /// Only this folder's key has been checked, and a later life would take over another with no check.
+    private void forgetDoubts(List<String> notes) {
+        journal.destroyStandIn();
+        notes.forEach(platform.disk()::delete);
+        platform.disk().sync();
     }
 
     /// A node that has lost its blocks leaves no branch, so only its record shows that the key voted on one.
@@ -127,14 +137,20 @@ public final class Fence {
         if (guard != null) fencesKeyBeyondRestart();
     }
 
+    /// The block log holds everything up to this height.
+    public void logged(long height) {
+        if (guard == null || height <= noteDueHeight) return;
+        noteDueHeight = Long.MAX_VALUE;
+        fencesKeyBeyondRestart();
+    }
+
     private boolean fencesKeyBeyondRestart() {
         if (missedRestart == null) return false;
         if (inheritedEpoch <= missedRestart.epoch() && inheritedHeight <= missedRestart.height()) {
             var notes = platform.disk().list().stream()
                     .filter(name -> name.startsWith(Departure.KEY_UNCHECKED))
                     .toList();
-            notes.forEach(platform.disk()::delete);
-            if (!notes.isEmpty()) platform.disk().sync();
+            if (!notes.isEmpty()) forgetDoubts(notes);
             return false;
         }
         fence("its key has voted beyond a restart ceremony that this node's disk did not show");
@@ -184,6 +200,7 @@ public final class Fence {
         Roster before = roster;
         roster = next;
         if (next.equals(before)) return;
+        if (missedRestart != null) noteDueHeight = height;
         if (before != null && guard != null && guard.key().equals(keyIn(before)) && isFenced()) {
             wasRetired = true;
             if (recoversKeyInForce()) return;

@@ -96,6 +96,13 @@ public final class Journal implements Records {
         return key != null && key.equals(standInKey);
     }
 
+    /// Destroys the key that could be recovered, if any, before it returns.
+    void destroyStandIn() {
+        if (standInKey == null) return;
+        standInKey = null;
+        KeyFile.destroy(Objects.requireNonNull(platform.standIn()).folder(SigningRecord.FOLDER));
+    }
+
     /// Destroys the key for good, and goes on with the one that [can be recovered][#canRecover].
     void recover(Consumer<Opened> then) {
         standInKey = null;

@@ -115,7 +115,7 @@ public final class SigningRecord {
 
     /// Moves a key and its record to another data folder, and destroys whatever was there. A crash may lose the key,
     /// and never leaves it in both.
-    static void move(Disk from, Disk to) {
+    public static void move(Disk from, Disk to) {
         byte[] seed = KeyFile.load(from.folder(FOLDER));
         Disk source = from.folder(FOLDER).folder(JOURNAL);
         Disk journal = emptied(to.folder(FOLDER));

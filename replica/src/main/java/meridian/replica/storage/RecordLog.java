@@ -222,6 +222,7 @@ public final class RecordLog implements AutoCloseable {
     /// Releases the files without syncing.
     @Override
     public void close() {
+        spares.close();
         closeLastRead();
         current.close();
     }

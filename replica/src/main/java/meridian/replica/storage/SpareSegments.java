@@ -27,6 +27,7 @@ final class SpareSegments {
     private final Disk disk;
     private final int fileBytes;
     private final @Nullable Executor filler;
+    private boolean isClosed;
 
     /// With no `filler`, no spares are kept and every segment grows from an empty file.
     SpareSegments(Disk disk, int fileBytes, @Nullable Executor filler) {
@@ -58,6 +59,15 @@ final class SpareSegments {
         }
     }
 
+    /// The filler then changes no name. The folder's next log may be filling another file under the same one.
+    synchronized void close() {
+        isClosed = true;
+    }
+
+    private synchronized void unlessClosed(Runnable change) {
+        if (!isClosed) change.run();
+    }
+
     private boolean isFullSize(String name) {
         try (var file = disk.open(name)) {
             return file.size() >= fileBytes;
@@ -75,7 +85,7 @@ final class SpareSegments {
                     fill(executor, file, name, offset + step);
                 } else {
                     file.close();
-                    disk.rename(FILLING + name, READY + name);
+                    unlessClosed(() -> disk.rename(FILLING + name, READY + name));
                 }
             } catch (UncheckedIOException e) {
                 // A spare only saves time. If the disk is failing, the log's own writes will say so.
@@ -89,7 +99,7 @@ final class SpareSegments {
     /// Its name would keep another from being started, and its bytes are of use on a disk that was full.
     private void abandon(String name) {
         try {
-            disk.delete(FILLING + name);
+            unlessClosed(() -> disk.delete(FILLING + name));
         } catch (UncheckedIOException _) {
             // The next start removes it.
         }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -30,12 +31,14 @@ import meridian.replica.follower.Departure;
 import meridian.replica.port.Disk;
 import meridian.replica.restart.Abstention;
 import meridian.replica.restart.Salvage;
+import meridian.replica.signing.SigningRecord;
 import meridian.replica.storage.EpochLog;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.disk.SimBucket;
+import meridian.testkit.simulation.disk.Volume;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,6 +136,31 @@ class AbandonedBranchTest {
 
         kept.runFor(ofSeconds(1));
         assertNotEquals(before, absent.replica().orderingReport().votingKey());
+    }
+
+    /// Only the key in its own folder is compared with the restart, and the next life knows of no comparison to make.
+    @Test
+    void aVolumeThatMissedTheRestartLeavesNoOtherKeyToTakeOver() {
+        swapOnTheOtherBranch();
+        int seated = other.roster().isSeated(branches.standby(0).name()) ? 0 : 1;
+        other.runFor(ofSeconds(1));
+        branches.holdCeremony();
+        SimNode absent = branches.carryOver(seated);
+        absent.kill();
+        Disk hidden = absent.disk().disk();
+        var volume = new Volume(kept.newDice());
+        SigningRecord.create(volume.disk(), kept.domain().scheme(), kept.newDice());
+        absent.mount(volume);
+        assertNotNull(SigningRecord.keyIn(hidden, kept.domain().scheme()));
+
+        absent.start();
+        branches.assertFollows(absent);
+        kept.runFor(ofSeconds(1));
+
+        assertNull(SigningRecord.keyIn(hidden, kept.domain().scheme()));
+        assertFalse(
+                absent.disk().paths().stream().anyMatch(name -> name.startsWith(Departure.KEY_UNCHECKED)),
+                "the next start would fence a key for its votes on the new ledger");
     }
 
     @Test

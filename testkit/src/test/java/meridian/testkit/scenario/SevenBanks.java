@@ -133,8 +133,12 @@ abstract class SevenBanks {
         });
     }
 
+    Rehearsal rehearsal(StoppedReplica node, Plan plan) {
+        return new Rehearsal(node, nowMillis(), plan.handovers());
+    }
+
     Rehearsal confirmed(StoppedReplica node, Plan plan) {
-        var rehearsal = new Rehearsal(node, nowMillis());
+        Rehearsal rehearsal = rehearsal(node, plan);
         rehearsal.confirm(plan, plan.check(founding));
         return rehearsal;
     }

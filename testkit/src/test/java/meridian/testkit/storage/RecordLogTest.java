@@ -151,6 +151,23 @@ class RecordLogTest {
         assertEquals(1, segments().size());
     }
 
+    /// Lives that write nothing give their spares the same name.
+    @Test
+    void theFillerOfAClosedLogTouchesNothingOfTheNext() throws DamagedLogException {
+        var filler = new ArrayDeque<Runnable>();
+        RecordLog.open(volume.disk(), SEGMENT_BYTES, dice, filler::add).close();
+        RecordLog.open(volume.disk(), SEGMENT_BYTES, dice, filler::add).close();
+        filler.remove().run();
+        byte[] vote = dice.bytes(10);
+        try (var log = RecordLog.open(volume.disk(), SEGMENT_BYTES, dice, filler::add)) {
+            log.append(vote);
+            log.sync();
+            filler.remove().run();
+        }
+
+        assertEquals(List.of(new Bytes(vote)), replay(open(volume)));
+    }
+
     @Test
     void aFailedSyncIsThrownToTheCaller() {
         RecordLog log = open(volume);
