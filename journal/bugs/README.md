@@ -379,6 +379,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [cut-index](cut-index.md): An index whose list of files was cut paid ids twice.
 - [damage-ignores-backup](damage-ignores-backup.md): A damaged index was rebuilt from the whole chain, beside a sound backup.
 - [damaged-evidence](damaged-evidence.md): One flipped bit in a gateway's evidence kept its bank closed.
+- [damaged-handovers-stop-a-ceremony](damaged-handovers-stop-a-ceremony.md): A bad sector among the handovers made `restart sign` fail or hang.
 - [damaged-list-backed-up](damaged-list-backed-up.md): A damaged `MANIFEST` was backed up.
 - [damaged-message-sent](damaged-message-sent.md): A recall that was damaged on disk was sent.
 - [delivered-to-nobody](delivered-to-nobody.md): A recall was `delivered` to a closed connection.
@@ -395,6 +396,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [feed-at-an-early-height](feed-at-an-early-height.md): With no quorum, the feed could not be read at an early answer's height.
 - [feed-index-lost](feed-index-lost.md): A reader of the feed could be sent back to the start of its height.
 - [files-weigh-more-than-charged](files-weigh-more-than-charged.md): A large pacs.008 took far more memory than it was charged.
+- [filler-outlives-its-log](filler-outlives-its-log.md): The filler of a closed signing record could zero the next one's votes.
 - [filters-beyond-their-allowance](filters-beyond-their-allowance.md): Many banks' id filters could outgrow the machine.
 - [final-on-one-disk](final-on-one-disk.md): A return was final while one disk had its message.
 - [first-report-in-a-second-ceremony](first-report-in-a-second-ceremony.md): A second ceremony got a bank's report for the first.
@@ -432,6 +434,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [messages-fall-behind](messages-fall-behind.md): Messages fell behind for good.
 - [messages-passed-with-no-cause](messages-passed-with-no-cause.md): The checks let messages fail with no cause.
 - [messages-stay-at-a-cut-off-gateway](messages-stay-at-a-cut-off-gateway.md): Clients sent their messages to a cut-off gateway for good.
+- [missed-restart-note](missed-restart-note.md): The note of a missed restart covered one key too few, and stayed too long.
 - [misspelt-link](misspelt-link.md): A misspelt link paid half of its group.
 - [names-stall-a-gateway](names-stall-a-gateway.md): Looking up names stalled a gateway that was short of cores.
 - [neighbours-letters](neighbours-letters.md): Messages of one bank harmed its neighbours in a process.
@@ -508,6 +511,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [stale-pin-per-file](stale-pin-per-file.md): A stale PIN was tried once for each file that held it.
 - [stalled-gateway-takes-verdicts](stalled-gateway-takes-verdicts.md): A gateway whose disk hung took verdicts that it could not send.
 - [stamp-zone-misdescribed](stamp-zone-misdescribed.md): The manual said that `stamp_zone` matters only at an upgrade.
+- [stand-in-overtaken](stand-in-overtaken.md): A returning volume was offered a record that lacked its key's last votes.
 - [status-by-uetr-denies-a-copy](status-by-uetr-denies-a-copy.md): A pacs.028 with a UETR denied a copy that had paid without it.
 - [status-denies-a-copy](status-denies-a-copy.md): A pacs.028 said `RJCT` although a copy with a UETR paid.
 - [status-of-a-recall](status-of-a-recall.md): A recall was said to be settled.
