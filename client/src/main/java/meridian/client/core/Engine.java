@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import meridian.client.Basis;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
 import meridian.client.Lineage;
@@ -42,7 +41,6 @@ import meridian.client.core.write.Inbox;
 import meridian.client.core.write.Results;
 import meridian.client.core.write.Submission;
 import meridian.client.core.write.Tenure;
-import meridian.client.core.write.Wishes;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Signer;
@@ -69,7 +67,6 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private static final long FRESH_NANOS = 200_000_000;
 
     private static final long STALE_NANOS = 2_000_000_000L;
-    private static final long QUIET_NANOS = 550_000_000;
 
     final Inbox inbox;
     final Mail mail;
@@ -103,7 +100,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     private final Results results;
     private final Assembler assembler;
     private final RestartWatch restartWatch;
-    private final Wishes wishes;
+    private final Subscription subscription;
     private final Spare spare;
     private final Guests guests;
     private final Switchover switchover;
@@ -129,7 +126,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         gate = new AnswerGate(environment, lineage.restarts(), this::failed);
         tenure = new Tenure(environment, signer, inbox, nodes, certificates, floor, fitness, queries, proven, this);
         early = new EarlyCertificates(environment, certificates, floor, gate, queries, this);
-        wishes = tenure.writes().callers().wishes();
+        subscription = new Subscription(environment, certificates, nodes, tenure);
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
         spare = new Spare(
@@ -192,12 +189,12 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         switch (message) {
             case ClientMessage.Executed(var pushes) -> {
                 for (var push : pushes) {
-                    askIfLater(from, push.signed().statement().commit());
+                    subscription.askIfLater(from, push.signed().statement().commit());
                     assembler.pushed(from.name(), push);
                 }
             }
             case ClientMessage.Certified(var certificate) -> {
-                askIfLater(from, certificate.statement());
+                subscription.askIfLater(from, certificate.statement());
                 if (isWorthChecking(certificate.statement())) certificates.verify(certificate);
             }
             case ClientMessage.Epochs(var handovers) -> certificates.follow(handovers);
@@ -313,7 +310,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         early.committeeChanged();
         // Only after the last of a run of handovers, or each would bring the rest again from every member.
         loop.post(() -> {
-            if (certificates.epochs().epoch() == next.epoch()) subscribe(nodes.members());
+            if (certificates.epochs().epoch() == next.epoch()) subscription.renew(nodes.members());
             switchover.committeeChanged(previous, next);
         });
         // Members that stay keep their pools, unless they are back with a new key.
@@ -335,7 +332,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     @Override
     public void opens() {
-        sendSubscribe(nodes.members());
+        subscription.send(nodes.members());
     }
 
     @Override
@@ -398,13 +395,8 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     private void afterCalls() {
-        reviewWishes();
+        subscription.review(receipts.awaitCommits());
         tenure.outbox().flush();
-    }
-
-    private void reviewWishes() {
-        if (receipts.awaitCommits() || tenure.outbox().isHalfFull()) wishes.needed(Basis.COMMIT);
-        if (wishes.haveGrown()) subscribe(nodes.members());
     }
 
     private void failReads() {
@@ -423,32 +415,16 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
                 || (commit.height() > certificates.height() && certificates.ageNanos() > FRESH_NANOS);
     }
 
-    private void askIfLater(Peer.Node from, Commit commit) {
-        if (commit.epoch() > certificates.epochs().epoch()) subscribe(List.of(from));
-    }
-
     private void greet(List<Peer.Node> members) {
-        subscribe(members);
+        subscription.renew(members);
         floor.retrySoon();
         tenure.resendTo(members);
     }
 
-    /// A gateway that does not write has no use for pushes, and learns all that it needs by polling.
-    private void subscribe(List<Peer.Node> members) {
-        if (tenure.opening() != null) sendSubscribe(members);
-    }
-
-    private void sendSubscribe(List<Peer.Node> members) {
-        long epoch = certificates.epochs().epoch();
-        environment
-                .network()
-                .broadcast(members, members.equals(nodes.members()) ? wishes.renew(epoch) : wishes.repeat(epoch));
-    }
-
     private void tick() {
         assembler.expire();
-        wishes.tick(tenure.chain().length(), rosters.current().banks().size());
-        reviewWishes();
+        subscription.tick(rosters.current().banks().size());
+        subscription.review(receipts.awaitCommits());
         early.tick();
         receipts.review();
         late.tick();
@@ -467,12 +443,10 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
     }
 
     private void poll() {
-        subscribe(nodes.members());
+        subscription.renew(nodes.members());
         Peer.Node gone = nodes.nextGone();
         if (gone != null) environment.network().send(gone, new ClientMessage.Poll(0));
-        // Members send only new certificates, so in an outage a writer must ask to know that it still hears them.
-        if (tenure.opening() != null && certificates.ageNanos() > QUIET_NANOS)
-            environment.network().broadcast(nodes.members(), new ClientMessage.Poll(0));
+        subscription.pollIfQuiet();
         early.present();
         guests.share(early.lateFrom(certificates.height() + 1));
         restartWatch.poll();

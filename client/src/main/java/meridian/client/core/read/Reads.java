@@ -255,7 +255,7 @@ public final class Reads implements Guests.Lookups {
             return later("the gateway is behind its chain");
         }
         var used = new BitSet();
-        for (int i = 0; i < ids.size(); i++) used.set(i, tenure.knows(ids.get(i)));
+        for (int i = 0; i < ids.size(); i++) used.set(i, tenure.ids().knows(ids.get(i)));
         // An index that has just failed knows nothing.
         return whileLive(() -> tenure.trustsIndex() ? completedFuture(used) : later("the index is being repaired"));
     }
@@ -304,7 +304,8 @@ public final class Reads implements Guests.Lookups {
 
     /// An outcome holds at every later height, so it need not wait for the COMMITs of one that was certified early.
     public Lookup find(UUID id) {
-        Lookup found = tenure.find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
+        Lookup found =
+                tenure.ids().find(id.getMostSignificantBits(), id.getLeastSignificantBits(), certificates.height());
         Answer answer = found.answer();
         if (answer == null || !isCertified(found)) return found;
         floor.returned(answer.height());

@@ -181,7 +181,7 @@ public final class Receipts {
                 default -> null;
             };
             if (operation == null) return null;
-            return isTrusted || tenure.hasIndexed(operation, want.height, want.index)
+            return isTrusted || tenure.ids().hasIndexed(operation, want.height, want.index)
                     ? receipt(operation, anchor)
                     : null;
         }

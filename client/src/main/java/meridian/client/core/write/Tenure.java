@@ -6,16 +6,11 @@ import static meridian.client.GatewayState.WRITING;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import meridian.client.Answer;
-import meridian.client.Basis;
 import meridian.client.GatewayState;
-import meridian.client.Lookup;
 import meridian.client.Reasons;
-import meridian.client.Status;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.core.trust.Certificates;
@@ -40,7 +35,6 @@ import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BatchProof;
 import meridian.protocol.proof.BatchResult;
-import meridian.protocol.proof.OperationProof;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +84,7 @@ public final class Tenure implements BankChain.Listener {
     private final Writes writes;
     private final BankChain chain;
     private final Horizon horizon;
+    private final KnownIds ids;
 
     private final Retired retired = new Retired();
 
@@ -123,6 +118,7 @@ public final class Tenure implements BankChain.Listener {
         writes = new Writes(environment, this, nodes, certificates, floor, fitness, listener::forward);
         chain = new BankChain(environment, queries, certificates.restartHeight(), this);
         horizon = new Horizon(environment, certificates);
+        ids = new KnownIds(environment, this, fitness, retired);
         outbox = new Outbox(environment, inbox, nodes, signer);
         phase = firstPhase();
     }
@@ -137,6 +133,10 @@ public final class Tenure implements BankChain.Listener {
 
     public Horizon horizon() {
         return horizon;
+    }
+
+    public KnownIds ids() {
+        return ids;
     }
 
     public Outbox outbox() {
@@ -202,63 +202,12 @@ public final class Tenure implements BankChain.Listener {
         return chain.isNearlyCurrent() && !chain.isIndexStalled() && horizon.isKnown();
     }
 
-    public boolean knows(UUID id) {
-        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
-        return found.answer() != null;
-    }
-
-    /// What this gateway knows of an id. The answer is null if that is nothing.
-    public Lookup find(long idHigh, long idLow, long asOf) {
-        long handle = outbox.ids().find(idHigh, idLow);
-        if (handle != OpenIds.ABSENT) {
-            Parcel parcel = outbox.ids().parcel(handle);
-            int slot = outbox.ids().slot(handle);
-            return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
-        }
-        if (!trustsIndex()) return new Lookup(null, asOf);
-        try {
-            var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
-            if (entry != null)
-                return new Lookup(
-                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
-                        entry.kind(),
-                        asOf);
-            Lookup earlier = fitness.hasQuorum() ? null : retired.find(new UUID(idHigh, idLow), asOf);
-            if (earlier != null && earlier.answer() != null) return earlier;
-            if (horizon.hides(idHigh, idLow))
-                return new Lookup(Answer.uncertified(Status.EXPIRED, Reasons.ID_EXPIRED), asOf);
-        } catch (DamagedIndexException e) {
-            indexFailed(e);
-        }
-        return new Lookup(null, asOf);
-    }
-
     /// Repeats the early answers of its earlier lives, while no opening can bring them into the index.
     void replayRetired(Submission submission) {
         if (!fitness.hasQuorum()) retired.replay(submission);
     }
 
-    /// Whether the index has this very operation of the bank, with this outcome at this place.
-    public boolean hasIndexed(OperationProof proof, long height, int index) {
-        if (proof.bank() != environment.bank() || !trustsIndex()) return false;
-        byte[] packed = proof.packed().array();
-        UUID id = proof.operation().id();
-        try {
-            var entry = environment
-                    .store()
-                    .find(id.getMostSignificantBits(), id.getLeastSignificantBits(), packed, 0, packed.length);
-            return entry != null
-                    && entry.sameFields()
-                    && entry.outcome() == proof.outcome()
-                    && entry.height() == height
-                    && entry.index() == index;
-        } catch (DamagedIndexException e) {
-            indexFailed(e);
-            return false;
-        }
-    }
-
-    /// Whether [#find] knows every id on the chain up to this head.
+    /// Whether [#ids] knows every id on the chain up to this head.
     public boolean knowsAllUpTo(ChainHead head) {
         return phase instanceof Writing && (head.sequence() <= chain.length() || outbox.inFlight(head.batch()) != null);
     }

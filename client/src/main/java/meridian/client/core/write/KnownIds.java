@@ -1,0 +1,79 @@
+package meridian.client.core.write;
+
+import java.util.UUID;
+import meridian.client.Answer;
+import meridian.client.Basis;
+import meridian.client.Lookup;
+import meridian.client.Reasons;
+import meridian.client.Status;
+import meridian.client.core.port.Environment;
+import meridian.client.core.port.GatewayStore.DamagedIndexException;
+import meridian.client.core.trust.Fitness;
+import meridian.protocol.proof.OperationProof;
+
+/// Looks an id up in all that a gateway holds: its outbox, its index, and the batches of its earlier lives.
+public final class KnownIds {
+    private final Environment environment;
+    private final Tenure tenure;
+    private final Fitness fitness;
+    private final Retired retired;
+
+    KnownIds(Environment environment, Tenure tenure, Fitness fitness, Retired retired) {
+        this.environment = environment;
+        this.tenure = tenure;
+        this.fitness = fitness;
+        this.retired = retired;
+    }
+
+    public boolean knows(UUID id) {
+        Lookup found = find(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
+        return found.answer() != null;
+    }
+
+    /// What this gateway knows of an id. The answer is null if that is nothing.
+    public Lookup find(long idHigh, long idLow, long asOf) {
+        OpenIds ids = tenure.outbox().ids();
+        long handle = ids.find(idHigh, idLow);
+        if (handle != OpenIds.ABSENT) {
+            Parcel parcel = ids.parcel(handle);
+            int slot = ids.slot(handle);
+            return new Lookup(parcel.answerAt(slot), parcel.kindAt(slot), asOf);
+        }
+        if (!tenure.trustsIndex()) return new Lookup(null, asOf);
+        try {
+            var entry = environment.store().find(idHigh, idLow, new byte[0], 0, 0);
+            if (entry != null)
+                return new Lookup(
+                        Answer.certified(entry.outcome(), entry.height(), entry.index(), true, Basis.COMMIT),
+                        entry.kind(),
+                        asOf);
+            Lookup earlier = fitness.hasQuorum() ? null : retired.find(new UUID(idHigh, idLow), asOf);
+            if (earlier != null && earlier.answer() != null) return earlier;
+            if (tenure.horizon().hides(idHigh, idLow))
+                return new Lookup(Answer.uncertified(Status.EXPIRED, Reasons.ID_EXPIRED), asOf);
+        } catch (DamagedIndexException e) {
+            tenure.indexFailed(e);
+        }
+        return new Lookup(null, asOf);
+    }
+
+    /// Whether the index has this very operation of the bank, with this outcome at this place.
+    public boolean hasIndexed(OperationProof proof, long height, int index) {
+        if (proof.bank() != environment.bank() || !tenure.trustsIndex()) return false;
+        byte[] packed = proof.packed().array();
+        UUID id = proof.operation().id();
+        try {
+            var entry = environment
+                    .store()
+                    .find(id.getMostSignificantBits(), id.getLeastSignificantBits(), packed, 0, packed.length);
+            return entry != null
+                    && entry.sameFields()
+                    && entry.outcome() == proof.outcome()
+                    && entry.height() == height
+                    && entry.index() == index;
+        } catch (DamagedIndexException e) {
+            tenure.indexFailed(e);
+            return false;
+        }
+    }
+}
