@@ -146,7 +146,8 @@ class BelowARestartTest {
                 .alter(sent -> List.of(
                         sent.isTo(gateway)
                                         && sent.message() instanceof Reply reply
-                                        && reply.finding() instanceof Finding.BatchAt
+                                        && (reply.finding() instanceof Finding.BatchAt
+                                                || reply.finding() instanceof Finding.OperationAt)
                                 ? new Reply(reply.id(), List.of(), proof.anchor(), proof.finding())
                                 : sent.message()));
         var result = batchOf(proof).proof().result();
