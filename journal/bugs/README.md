@@ -370,6 +370,9 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [copy-gains-a-bic](copy-gains-a-bic.md): A copy that gave its agent a first identifier paid again.
 - [copy-hidden-by-its-neighbour](copy-hidden-by-its-neighbour.md): A copy in a bulk paid again beside a neighbour.
 - [copy-in-a-crowd](copy-in-a-crowd.md): A copy paid again beside a like neighbour, and an old command's neighbour was rejected.
+- [copies-race-to-an-old-writer](copies-race-to-an-old-writer.md): Copies that raced through an upgraded spare both paid at a writer of 4.0.0.
+- [crowd-out-of-order](crowd-out-of-order.md): A file's like transactions were paid out of their order.
+- [longest-seal](longest-seal.md): A pacs.008 with the longest seal got 500, with its whole bulk.
 - [copy-loses-its-uetr](copy-loses-its-uetr.md): A copy that had lost its UETR paid again.
 - [copy-of-a-retry](copy-of-a-retry.md): Before the switch, a copy of a retry paid again.
 - [copy-of-an-earlier-release](copy-of-an-earlier-release.md): A copy of what 4.0.0 paid was paid again once it had lost an identifier.

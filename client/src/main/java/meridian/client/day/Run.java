@@ -133,7 +133,7 @@ record Run(long start, long end, long checksum) {
         }
 
         private Reference readReference() {
-            var bytes = new byte[in.get()];
+            var bytes = new byte[Byte.toUnsignedInt(in.get())];
             in.get(bytes);
             return Reference.of(bytes);
         }

@@ -134,13 +134,11 @@ final class Kinship {
                 .toList();
     }
 
-    /// They go with its transfer under this id, for the names that a short seal has no room for.
+    /// They go with its transfer under this id, one for each name. A writer of 4.0.0 does not see the one in a
+    /// short seal, and a later writer finds that taken and signs no cancel for it.
     List<Operation> pointersTo(UUID id) {
         if (payers.hasLongSeals()) return List.of();
-        return left().stream()
-                .skip(names().all().size())
-                .map(name -> Stored.pointer(idOf(name), id))
-                .toList();
+        return left().stream().map(name -> Stored.pointer(idOf(name), id)).toList();
     }
 
     /// Goes with the transfers of a crowd, and takes their message's name for that crowd alone.

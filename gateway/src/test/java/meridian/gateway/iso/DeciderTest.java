@@ -313,6 +313,19 @@ class DeciderTest {
         assertEquals("RJCT cancelled", said(flawed));
     }
 
+    /// That writer knows an operation only by its id, and not by the name in its seal.
+    @Test
+    void aWriterOfTheFourthReleaseIsSentAnIdThatACopyLooksUnder() {
+        Instruction original = dated(txId("T") + UETR, "2027-01-09");
+        List<UUID> sought = decider().idsOf(dated(txId("T"), "2027-01-09"));
+        assertEquals(
+                1,
+                decider().pointersTo(decide(original).id(), original).stream()
+                        .map(Operation::id)
+                        .filter(sought::contains)
+                        .count());
+    }
+
     /// Were these to change, a resend would be paid again. They were worked out from `docs/formats/gateway.md`.
     @Test
     void theIdsAreFixed() {

@@ -206,7 +206,7 @@ public final class OperationCursor {
 
     private int takeReference() {
         require(end < packed.length, "an operation ends too early");
-        int length = packed[end++];
+        int length = Byte.toUnsignedInt(packed[end++]);
         require(length <= packed.length - end, "an operation ends too early");
         require(
                 length > Reference.MAX_BYTES

@@ -1,6 +1,7 @@
 package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
+import static meridian.testkit.ExpectedFailure.promise;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
@@ -13,6 +14,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.UUID;
+import meridian.protocol.operation.SealNames;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +57,35 @@ class ResendsApiTest extends MessagesOverHttp {
         assertStatuses(pacs008("bulk-71", original, neighbour), "ACSC", "ACSC");
         assertStatuses(
                 pacs008("bulk-71", withIds(71, "<InstrId>1</InstrId>"), neighbour), "PDNG possible_duplicate", "ACSC");
+    }
+
+    @Test
+    void aTransactionWithTheLongestSealIsPaid() throws Exception {
+        String agent = "<BICFI>ZZZZDEFF</BICFI>" + member("B01") + "<Othr><Id>4711</Id></Othr>";
+        String sent = withIds(76, "<InstrId>I</InstrId><TxId>TX-76</TxId>").replace(member("B01"), agent);
+        String report = send("<Env><AppHdr><PssblDplct>true</PssblDplct></AppHdr>" + pacs008("most", sent) + "</Env>");
+
+        assertEquals(List.of("ACSC"), statusesWithReasons(report));
+        String id = field(report, "StsId").getFirst().replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
+        String seal =
+                ledger.asBank("B01", "/v1/transfers/" + id + "/receipt", null).field("reference");
+        assertEquals(2 * SealNames.LONGEST_SEAL_BYTES, seal.length());
+    }
+
+    @Test
+    @KnownBug("but was: <[1400.00, 1400.00]>")
+    void aCrowdThatSpansTwoRequestsKeepsItsPlaceInTheSecond() throws Exception {
+        String json = """
+                {"identifiers": "bulk-77\\n%s\\n%s\\n", "crowd": %d, "date": "2027-01-05", "created": "2027-01-05T09:00:00Z",
+                "agent_bic": "", "agent_member_id": "B01", "content": "%s", "from": "B01-77", "to": "B02-%d", "amount": "400"}
+                """;
+        String path = "/v1/pacs.008/transactions";
+        var _ = post("B01", path, "[" + json.formatted("I", "E", 5, "1".repeat(64), 77) + "]");
+        String member = json.formatted("", "E", 5, "2".repeat(64), 77);
+        String later = json.formatted("", "F", 0, "3".repeat(64), 78);
+        String answer = post("B01", path, "[" + member + "," + later + "]").text();
+        List<String> balances = List.of(balance("B02-77"), balance("B02-78"));
+        promise(() -> assertEquals(List.of("1800.00", "1000.00"), balances, answer));
     }
 
     /// As `submit` of 4.0.0 sends them.
