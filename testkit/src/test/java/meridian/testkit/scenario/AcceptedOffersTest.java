@@ -16,6 +16,8 @@ import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Message;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
@@ -52,6 +54,22 @@ class AcceptedOffersTest {
         banks.systems.judge(payee, verdict, answers::addAll);
         consortium.runFor(ofSeconds(3));
         assertEquals(List.of(), answers);
+    }
+
+    @Test
+    @KnownBug("the acceptance was taken and never sent")
+    void oneThatItTakesAsItsDiskBeginsToHangIsPaid() {
+        SimGateway payee = warmPayee();
+        var _ = banks.peek(consortium.bank(PAYEE).addSpare());
+        consortium.runFor(ofSeconds(4));
+        Ticket ticket = banks.offered(5);
+
+        payee.holdHeightsUntil(new CompletableFuture<>());
+        banks.systems.judge(payee, ticket, "");
+        consortium.runFor(ofSeconds(10));
+
+        boolean isPaid = banks.systems.agreement().isPaid(Correspondents.offerOf(5));
+        ExpectedFailure.promise(() -> assertTrue(isPaid, "the acceptance was taken and never sent"));
     }
 
     @Test

@@ -25,6 +25,8 @@ import meridian.protocol.message.PostMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.Consortium;
@@ -186,6 +188,29 @@ class MessageLifeTest {
 
         assertEquals(Verdict.PAID, statusOfReturn(original));
         assertEquals(List.of(), payee.spool().items(Spool.Side.PAID));
+    }
+
+    @Test
+    @KnownBug("message_not_saved")
+    void soIsOneThatIsSavedJustBefore() {
+        Offer original = banks.paid(10);
+        payee.spool().shareWith(0);
+        assertEquals(NOT_SAVED, banks.giveBack(original, 4));
+        var lost = consortium
+                .network()
+                .drop(sent -> sent.message() instanceof ClientMessage.Submit(var batch)
+                        && batch.header().bank() == PAYEE);
+        assertEquals(List.of("ACSC 4", "pacs.004 4"), banks.take(payer));
+        suspendPayee(true);
+        consortium.runFor(ofSeconds(30));
+        // Its first try at the mark would otherwise outlast the suspension.
+        banks.restart(payee);
+        lost.end();
+        suspendPayee(false);
+        consortium.runFor(ofMinutes(1));
+
+        Verdict status = statusOfReturn(original);
+        ExpectedFailure.promise(() -> assertEquals(Verdict.PAID, status));
     }
 
     private void suspendPayee(boolean isSuspended) {

@@ -3,6 +3,7 @@ package meridian.testkit.scenario;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,6 +12,10 @@ import java.util.regex.Pattern;
 import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Message;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.SimGateway;
@@ -47,6 +52,32 @@ class RivalOffersTest {
         banks.systems.judge(spare, banks.offered(5), "");
 
         assertSecondIsPaid();
+    }
+
+    @Test
+    @KnownBug("the declined offer still holds it back")
+    void norIfEveryGatewayHasMissedItsEnd() {
+        banks.systems.resume(banks.payee);
+        List<Verdict> heard = offerFirst(banks.systems.pacs008(first, PAYEE, 1L << 50));
+        var transfers = new ArrayList<Message>();
+        consortium.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.Submit(var batch)
+                    && batch.header().bank() == RIVAL) transfers.add(message);
+        });
+        banks.systems.judge(banks.payee, shownAt(banks.payee), "");
+        consortium.await("the first one's transfer", () -> !transfers.isEmpty());
+        banks.payee.kill();
+        consortium.runFor(ofSeconds(10));
+        assertEquals("AM04", heard.getFirst().code());
+
+        banks.payee.start();
+        banks.systems.resume(banks.payee);
+        consortium.runFor(ofSeconds(5));
+        banks.systems.judge(banks.payee, banks.offered(5), "");
+        consortium.runFor(ofSeconds(10));
+
+        boolean isPaid = banks.systems.agreement().isPaid(second);
+        ExpectedFailure.promise(() -> assertTrue(isPaid, "the declined offer still holds it back"));
     }
 
     /// Two gateways can get the offers in opposite orders, and each show the one that the other holds back.
