@@ -1,0 +1,111 @@
+# One engine for payments by message
+
+This is the design of the engine that replaces `gateway/exchange` and the settling half of `gateway/iso`, and of its store.
+[The last section](#the-order-of-the-steps) says which steps the product has.
+
+## The problem
+
+At 5,000 single messages a second, 5.0.0 fills a machine of 32 cores and collapses, where 60,000 bare transfers take 20 cores.
+At the largest bank, one payment sent and one received cost 750 to 1,160 µs and allocate 318 KB. Their parts, each timed in a hot loop, come to about
+85 µs, and a bare prototype with four shards took 170 to 185 µs and 27 KB.
+
+| Cause | How it showed |
+|---|---|
+| Each payment goes through each stage alone | It changes thread about 18 times, and takes 33 system calls. Reading a message takes 23 µs in a loop, and 70 µs in the gateway |
+| One thread does a bank's messages, and also calls RocksDB | The gateway fell behind whenever that thread passed 0.7 cores |
+| A payment is a chain of futures, 172 in all | Its state is in closures, so no test or seed can look at it, and a resend starts a second chain |
+| An offer's state is four booleans, four nullable fields and its place in five sets | `Desk` was the most changed file of the last release |
+| Each store and small file has its own rule for damage | Four of the losses that were found in 5.0.0 |
+
+## Options
+
+| Way | Why not, or what was chosen |
+|---|---|
+| Tune the present code | All cheap changes together saved 23%. With the relay's cap lifted they held 7,000 a second each way, with small messages and no TLS. The burst needs 15,000 |
+| Let threads nap for 3 ms, so that work gathers | It saved 12 to 15%, and added 15 ms to each wait |
+| One virtual thread for each payment | It reads well, but the simulator cannot schedule it from a seed, and nothing gathers |
+| Another parser | Aalto saves 5 µs a reading, and the code around the parser costs 30. Woodstox has been hardened here |
+| **State machines on shards, with one flush a turn** | As in `consensus`: the simulator runs the very code, and batching falls out of the structure |
+
+## Threads
+
+| Thread | Belongs to | Does |
+|---|---|---|
+| HTTP | The process | Reads a call's XML once, translates it, and derives its ids and names. Writes answers and pages |
+| Shard | The process. Each bank has a shard on each | Runs the machines. Reads the XML of an offer, once |
+| Hub | A bank | The post's lines, the tray of the inbox, and one signature for the verdicts of all shards |
+| Store | A bank, on the process's pool for blocking work | All calls to RocksDB, and taking in the feed |
+
+A payment belongs to the shard that its id hashes to, so all copies of an id meet in one. Copies under other ids meet at the bank's writer, as
+rivals, as they do today. A verdict finds its shard by its `ref`. One that has no `ref` is put to all shards, and is taken only if exactly one offer fits.
+
+A shard takes all events that have gathered, and gives each to its payment's machine. The machines only add to the shard's *effects*. At the end of the *turn*
+the shard flushes those: one look at the ids, one submission, one request to the store, and one parcel each for the hub and for each HTTP thread. It never
+naps, so an idle gateway adds no wait, and a busy one has long turns. Futures remain only in the adapters, one for each flush. Timers are entries in a wheel.
+
+## The machines
+
+Each has a sealed state, a sealed event, and one function from both to the next state and to effects.
+
+**The payer** has one machine for an id and a content. A call is a list of slots, and a resend adds its slot to the machine that is there. So a resend
+repeats no work, and hears at once what is known.
+
+| State | Waits for | Then |
+|---|---|---|
+| `Looking` | Which of its ids this gateway knows to be used | `Fetching` if any is, and otherwise what `Decider` says |
+| `Fetching` | What those ids hold | `Decider` repeats an answer, holds it, or lets it go on |
+| `Queued` | Its payee's pace | `Offered`, or it is refused with its id unused |
+| `Offered` | A verdict, or its deadline | `Submitted`, with a transfer or a cancel. A pacs.009 first goes through `Saving` |
+| `Submitted` | The certified outcome | The end, or `Fetching` after a conflict or a rival |
+
+`/v1/pacs.008` and returns use the same machine, and skip the offer. A file that is paid unasked must apply in order. So it stays whole on one shard, and its
+transactions are submitted together once none is still looking. A return first finds its payment and makes its claim, in states of its own.
+
+**The payee** has one machine for each offer, and keeps those of one id together.
+
+| State | Waits for | Then |
+|---|---|---|
+| `Checking` | The store's credits under its id, and a register that is new enough | `Shown`, or `Answered` with the gateway's own rejection |
+| `Behind` | The end of a rival offer, under version 4 of the rules | `Checking` |
+| `Shown` | Its system's verdict | `Clearing` or `Answered` |
+| `Clearing` | The answer to one question: may this acceptance leave? | `Answered` |
+| `Answered`, `Overdue` | The certified use of its id. A repeated offer is answered anew | `Ended` |
+
+Under version 4 of the rules, the answer to that question takes a reservation. Under [version 5](window.md) it is a look at the gateway's own indexes. Nothing else in
+the payee knows the difference.
+
+**The courier** has one machine for each message that needs no verdict. Its states are `Intended`, `Doubted`, `Paid`, `Safe` and `Taken`.
+
+## The store
+
+Each bank has one RocksDB beside its index of ids.
+
+| Table | Holds | After damage |
+|---|---|---|
+| Views | Credits, names, days and holds, with one position in the feed | Restored, and then read on from the feed |
+| Kept | Letters, the inbox's mark, offers' parties, and later the record of payments and the queue | Restored. What cannot be counts as still owed |
+
+One reader proves each page of the feed, and writes all views and the position in one batch. Only then does it tell the shards. The same thread answers their
+look-ups, each with the height through which it is true, and a shard gets answers and pages in one order. So no credit can fall between a look-up and the next page,
+and that height is the `seen` of version 5. Nothing but the reader writes to the views: an offer's rejection goes to its own keys, since one that shared a credit's row once
+hid that credit for good.
+
+## Admission
+
+One rule admits work: what is open is held to what was lately finished, with room for a stall. A request takes one permit at its head, and keeps it until its
+work has ended. A payment that waits for its payee holds only a permit of that payee, so a slow payee delays no other. Verdicts and resends of open payments need
+none. The rule is given its clock, so that the simulator runs it.
+
+## The order of the steps
+
+Payer and payee meet only in letters, whose bytes do not change. So each can be replaced by itself, and each step leaves a working product.
+
+| Step | In the product |
+|---|---|
+| 1. Delete the live paths for earlier rules, and put what finds earlier payments in one package | No |
+| 2. The cheap gains, each timed by itself | No |
+| 3. One rule admits work | No |
+| 4. Shards, and the payer's machine | No |
+| 5. One store and one reader | No |
+| 6. The payee's machine | No |
+| 7. The courier's, returns and status requests. The old engine is then gone | No |
