@@ -114,7 +114,14 @@ final class FilterMemory {
         }
 
         long get(long at) {
-            return onHeap != null ? onHeap[(int) at] : segment().getAtIndex(JAVA_LONG, at);
+            if (onHeap != null) return onHeap[(int) at];
+            try {
+                return segment().getAtIndex(JAVA_LONG, at);
+            } catch (IllegalStateException e) {
+                // The JVM also interrupts a reader that it finds inside the memory, and nobody meant that one to stop.
+                Thread.interrupted();
+                throw e;
+            }
         }
 
         void setBits(long at, long bits) {
