@@ -59,11 +59,10 @@ public final class HttpServer implements AutoCloseable {
         this.shares = new Shares(limits, routes.parties(), openFiles);
         this.lobby = new Lobby(shares);
         this.handshakes = Shares.threads("http-handshakes", shares.lobbySeats());
-        this.listener = threads.listen(address, this::accept);
+        this.listener = threads.listen(address, port -> port.pipeline().addFirst(lobby), this::accept);
         // Linux then holds a new connection for up to a second until it speaks, so a caller that is slow to begin
         // does not use up its time in the lobby.
         listener.config().setOption(EpollChannelOption.TCP_DEFER_ACCEPT, 1);
-        listener.pipeline().addFirst(lobby);
     }
 
     /// A server for this process's own use, on any free port and without TLS.

@@ -65,11 +65,17 @@ public final class IoThreads implements AutoCloseable {
     ///
     /// @throws StartupException if the port is in use or the address is not this machine's
     public Channel listen(InetSocketAddress address, Consumer<Channel> setUp) {
+        return listen(address, _ -> {}, setUp);
+    }
+
+    /// The same, where `prepare` gets the listening channel before it can accept anyone.
+    public Channel listen(InetSocketAddress address, Consumer<Channel> prepare, Consumer<Channel> setUp) {
         ChannelFuture bound = new ServerBootstrap()
                 .group(acceptor, group)
                 .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .handler(initializer(prepare))
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(initializer(setUp))
                 .bind(address)
