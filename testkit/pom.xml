@@ -58,7 +58,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${test.forks}</forkCount>
           <!-- The seed search is the longest, so it must not start last. -->
           <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
