@@ -16,6 +16,7 @@ import meridian.client.Feed;
 import meridian.client.LedgerFacts;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.client.store.DiskFaults;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -104,7 +105,7 @@ public final class DayBook implements AutoCloseable {
         try {
             open(ofLineage);
         } catch (IOException | RocksDBException | RuntimeException e) {
-            discard(e);
+            giveUpOn(e);
         }
     }
 
@@ -137,7 +138,7 @@ public final class DayBook implements AutoCloseable {
         try {
             return use.of(index);
         } catch (RocksDBException e) {
-            discard(e);
+            giveUpOn(e);
             return null;
         }
     }
@@ -151,7 +152,7 @@ public final class DayBook implements AutoCloseable {
                 // A gateway that has halted refuses at once, and a waiting report must not make this spin.
                 LockSupport.parkNanos(RETRY_NANOS);
             } catch (IOException | RocksDBException | RuntimeException e) {
-                discard(e);
+                giveUpOn(e);
                 pause = PAUSE_AFTER_TROUBLE;
             }
         }
@@ -181,10 +182,14 @@ public final class DayBook implements AutoCloseable {
     }
 
     private boolean hasRoom(int current) throws RocksDBException {
-        if (data.toFile().getUsableSpace() >= SPARE_DISK_BYTES) return true;
+        if (!isDiskShort()) return true;
         LOG.log(Level.WARNING, "under 4 GiB are free in " + data + ", so reports will read the feed");
         change(current, DayIndex::abandon);
         return false;
+    }
+
+    private boolean isDiskShort() {
+        return data.toFile().getUsableSpace() < SPARE_DISK_BYTES;
     }
 
     private synchronized long position(int ofLineage, ToLongFunction<DayIndex> part) {
@@ -218,10 +223,15 @@ public final class DayBook implements AutoCloseable {
         lineage = ofLineage;
     }
 
-    private synchronized void discard(Exception cause) {
+    private synchronized void giveUpOn(Exception cause) {
         if (closed) return;
-        LOG.log(Level.WARNING, "the index of days in " + data + " failed, and will be begun anew: " + cause);
+        boolean isDamaged =
+                cause instanceof RocksDBException rocks ? DiskFaults.isDamage(rocks) : !(cause instanceof IOException);
+        String next = isDamaged ? "begun anew: " : "tried again: ";
+        LOG.log(Level.WARNING, "the index of days in " + data + " failed, and will be " + next + cause);
         closeIndex();
+        // On a full disk it gives way to the index of ids.
+        if (!isDamaged && !isDiskShort()) return;
         try {
             deleteAllBut(null);
         } catch (IOException e) {

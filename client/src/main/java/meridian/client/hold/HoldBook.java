@@ -15,6 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import meridian.client.Feed;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.client.store.DiskFaults;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.BalanceProof;
@@ -111,7 +112,11 @@ public final class HoldBook implements AutoCloseable {
         try {
             return new HoldLookup(search(lineage, payerBank, id, now.height(), deadlineNanos), now.height());
         } catch (RocksDBException e) {
-            discardIndex();
+            if (index != null) index.close();
+            index = null;
+            if (!DiskFaults.isDamage(e))
+                throw new UnavailableException("the index of holds failed, and is tried again: " + e.getMessage());
+            destroy(folder);
             throw new UnavailableException("the index of holds failed, and is begun anew: " + e.getMessage());
         } finally {
             lock.unlock();
@@ -156,12 +161,6 @@ public final class HoldBook implements AutoCloseable {
                 from = through + 1;
             }
         }
-    }
-
-    private void discardIndex() {
-        if (index != null) index.close();
-        index = null;
-        destroy(folder);
     }
 
     private static void destroy(Path folder) {

@@ -43,7 +43,7 @@ public record BackupSettings(ObjectStore store, Duration interval) {
     /// Whether the loss of this file's disk may lose the store too.
     public boolean sharesDiskWith(Path file) {
         try {
-            return store instanceof FolderStore folder && folder.sharesDiskWith(file);
+            return store instanceof FolderStore folder && !folder.outlivesDiskOf(file);
         } catch (IOException _) {
             return true;
         }

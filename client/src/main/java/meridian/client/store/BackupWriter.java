@@ -191,7 +191,7 @@ final class BackupWriter {
     }
 
     private static IOException ifNoDamage(RocksDBException failure) {
-        if (IndexFolder.isDamage(failure))
+        if (DiskFaults.isDamage(failure))
             throw new DamagedIndexException(String.valueOf(failure.getMessage()), failure);
         return new IOException(failure);
     }

@@ -73,7 +73,7 @@ public final class Backups {
     /// Checks a backup, and puts its index in place of that of a stopped gateway. Evidence is added, never removed.
     public static IndexSummary restore(Path backup, Path data, Hash ledger, int bank) {
         IndexSummary summary = checkToCopy(backup, ledger, bank);
-        boolean isNew = !Files.exists(data.resolve(RocksStore.INDEX));
+        boolean isNew = !RocksStore.hasIndex(data);
         try (var lock = FolderLock.acquire(data)) {
             // A gateway would otherwise take the folder for one that an earlier release has run on.
             if (isNew) lock.upgraded();
@@ -110,8 +110,7 @@ public final class Backups {
         var evidence = new EvidenceFolder(target.resolve(RocksStore.EVIDENCE));
         for (byte[] proof : new EvidenceFolder(backup.resolve(RocksStore.EVIDENCE)).read()) evidence.add(proof);
         KeptRoster.in(backup).copyTo(KeptRoster.in(target));
-        Folders.delete(target.resolve(RocksStore.INDEX));
-        DurableFiles.move(index, target.resolve(RocksStore.INDEX));
+        Folders.moveIndex(index, target.resolve(RocksStore.INDEX));
     }
 
     private static StartupException damaged(Path backup, String why) {

@@ -1,10 +1,11 @@
 package meridian.client.store;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
 import meridian.protocol.crypto.Sha256;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.StartupException;
@@ -13,13 +14,19 @@ import meridian.transport.process.StartupException;
 /// halt, so damage to both is the operator's to judge.
 record EvidenceFolder(Path folder) {
     private static final String SUFFIX = ".evidence";
+    private static final String COPY = ".copy";
 
     List<byte[]> read() throws IOException {
-        var all = new ArrayList<byte[]>();
+        var named = new TreeSet<Path>();
         for (Path file : Folders.list(folder)) {
-            if (!file.toString().endsWith(SUFFIX)) continue;
-            byte[] bytes = Files.readAllBytes(file);
-            if (!file.equals(fileFor(bytes)) && Files.exists(copyOf(file))) bytes = Files.readAllBytes(copyOf(file));
+            String name = file.getFileName().toString();
+            if (name.endsWith(SUFFIX) || name.endsWith(SUFFIX + COPY))
+                named.add(folder.resolve(name.substring(0, name.lastIndexOf(SUFFIX)) + SUFFIX));
+        }
+        var all = new ArrayList<byte[]>();
+        for (Path file : named) {
+            byte[] bytes = DiskFaults.read(file);
+            if (!file.equals(fileFor(bytes))) bytes = DiskFaults.read(copyOf(file));
             if (!file.equals(fileFor(bytes))) throw new StartupException("damaged_evidence", file + " is damaged");
             all.add(bytes);
         }
@@ -30,8 +37,9 @@ record EvidenceFolder(Path folder) {
     List<byte[]> readAndMend() throws IOException {
         List<byte[]> all = read();
         for (byte[] bytes : all) {
-            Path file = fileFor(bytes);
-            if (!Files.exists(copyOf(file)) || Files.mismatch(file, copyOf(file)) >= 0) add(bytes);
+            for (Path file : List.of(fileFor(bytes), copyOf(fileFor(bytes)))) {
+                if (!Arrays.equals(bytes, DiskFaults.read(file))) DurableFiles.replace(file, bytes);
+            }
         }
         return all;
     }
@@ -44,7 +52,7 @@ record EvidenceFolder(Path folder) {
     }
 
     private static Path copyOf(Path file) {
-        return file.resolveSibling(file.getFileName() + ".copy");
+        return file.resolveSibling(file.getFileName() + COPY);
     }
 
     private Path fileFor(byte[] bytes) {

@@ -4,15 +4,12 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Pattern;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.store.IndexAudit.UncheckableException;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.MalformedException;
-import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /// Finds a data folder an index that is whole: its own, or else a backup's, or else an empty one for the ledger to
 /// fill. One thread uses it at a time, and holds the folder's lock.
@@ -21,8 +18,6 @@ final class IndexFolder {
 
     /// Followed by the length of its chain.
     private static final String SET_ASIDE = "index-unchecked-";
-
-    private static final Pattern BAD_SECTOR = Pattern.compile("While [^:]*read.*Input/output error");
 
     /// Puts a backup's index in the place of the folder's.
     @FunctionalInterface
@@ -58,7 +53,8 @@ final class IndexFolder {
         return open(Long.MAX_VALUE);
     }
 
-    private IdTable open(long lostIds) throws IOException, RocksDBException {
+    /// @param lostIds see [Refill#restore]
+    IdTable open(long lostIds) throws IOException, RocksDBException {
         IdTable table = openIfOfUse();
         for (boolean isRetry = false; table == null && refill.restore(isRetry, lostIds); isRetry = true)
             table = openIfOfUse();
@@ -67,12 +63,12 @@ final class IndexFolder {
 
     /// Like [#open], once its own has turned out to be damaged.
     IdTable openAnother(long lostIds) throws IOException, RocksDBException {
-        Folders.delete(index);
+        Folders.deleteIndex(index);
         return open(lostIds);
     }
 
     IdTable openEmpty() throws IOException, RocksDBException {
-        Folders.delete(index);
+        Folders.deleteIndex(index);
         return IdTable.open(resources, index, ledger, bank);
     }
 
@@ -88,35 +84,22 @@ final class IndexFolder {
         }
     }
 
-    /// A full disk, a failed write or too many open files are not damage, and dropping the index would not help. A bad
-    /// sector is.
-    static boolean isDamage(RocksDBException e) {
-        Status status = e.getStatus();
-        String message = String.valueOf(e.getMessage());
-        return status == null
-                || status.getCode() != Status.Code.IOError
-                || message.contains("No such file")
-                || BAD_SECTOR.matcher(message).find();
-    }
-
     private @Nullable IdTable openIfOfUse() throws IOException, RocksDBException {
-        if (!Files.exists(index)) return null;
+        if (Files.notExists(index)) return null;
         try {
             IdTable table = IdTable.open(resources, index, ledger, bank);
             if (!table.summary().isEmpty()) return table;
             table.close();
         } catch (UncheckableException e) {
             LOG.log(Level.WARNING, index + " will be restored or rebuilt from the ledger: " + e.getMessage());
-            Path aside = data.resolve(SET_ASIDE + e.summary().chainLength());
-            Folders.delete(aside);
-            DurableFiles.move(index, aside);
+            Folders.moveIndex(index, data.resolve(SET_ASIDE + e.summary().chainLength()));
             mayHaveSetAside = true;
         } catch (RocksDBException | MalformedException | DamagedIndexException e) {
-            if (e instanceof RocksDBException rocks && !isDamage(rocks)) throw rocks;
+            if (e instanceof RocksDBException rocks && !DiskFaults.isDamage(rocks)) throw rocks;
             LOG.log(
                     Level.WARNING,
                     index + " is damaged, and will be restored or rebuilt from the ledger: " + e.getMessage());
-            Folders.delete(index);
+            Folders.deleteIndex(index);
         }
         return null;
     }

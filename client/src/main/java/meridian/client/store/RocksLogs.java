@@ -27,16 +27,18 @@ public final class RocksLogs {
     public static String checked(Path folder) throws RocksDBException {
         if (!Files.isDirectory(folder)) return folder.toString();
         try (var logs = Files.newDirectoryStream(folder, "{MANIFEST-*,*.log}")) {
+            // RocksDB takes one that it may not open for none, and begins anew.
+            var _ = DiskFaults.read(folder.resolve("CURRENT"));
             for (Path log : logs) {
                 if (hasWrongType(log)) throw failure(Status.Code.Corruption, log + " has a record of the wrong type");
             }
         } catch (IOException e) {
-            throw failure(Status.Code.IOError, "While reading: " + e);
+            throw failure(Status.Code.IOError, "While looking at its files: " + e);
         }
         return folder.toString();
     }
 
-    private static boolean hasWrongType(Path log) throws IOException {
+    private static boolean hasWrongType(Path log) throws RocksDBException {
         var block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         boolean hasHole = false;
         try (var in = Files.newInputStream(log)) {
@@ -47,6 +49,8 @@ public final class RocksLogs {
                     hasHole = type == 0;
                 }
             }
+        } catch (IOException e) {
+            throw failure(Status.Code.IOError, "While reading: " + log + ": " + e);
         }
         return false;
     }

@@ -83,6 +83,9 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     /// Null while the index is being cleared.
     private volatile @Nullable IdTable readable;
 
+    /// The index last failed by a passing error, so its repair is to open it again.
+    private volatile boolean mayBeSound;
+
     private RocksStore(
             RocksResources resources,
             Path folder,
@@ -106,7 +109,12 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
 
     /// Whether the folder can be opened without a restore, unless it is damaged.
     public static boolean hasIndex(Path folder) {
-        return Files.exists(folder.resolve(INDEX));
+        try {
+            return !Folders.indexFiles(folder.resolve(INDEX)).isEmpty();
+        } catch (IOException _) {
+            // Opening it names the cause.
+            return true;
+        }
     }
 
     /// Opens or creates the store. An index that is not known to be whole is dropped, to be rebuilt from the ledger.
@@ -182,8 +190,16 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         try {
             return current == null ? null : current.find(idHigh, idLow, attempt, start, end);
         } catch (RocksDBException e) {
-            throw new DamagedIndexException(String.valueOf(e.getMessage()), e);
+            throw noted(new DamagedIndexException(String.valueOf(e.getMessage()), e));
+        } catch (DamagedIndexException e) {
+            throw noted(e);
         }
+    }
+
+    /// Whoever meets it asks for a [#repair].
+    private DamagedIndexException noted(DamagedIndexException failure) {
+        mayBeSound = failure.getCause() instanceof RocksDBException cause && !DiskFaults.isDamage(cause);
+        return failure;
     }
 
     @Override
@@ -345,13 +361,15 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
             done.completeExceptionally(new UnavailableException("the store is closed"));
     }
 
-    private static void run(CompletableFuture<Void> done, Work work) {
+    private void run(CompletableFuture<Void> done, Work work) {
         try {
             work.run();
             done.complete(null);
         } catch (RocksDBException e) {
             done.completeExceptionally(
-                    IndexFolder.isDamage(e) ? new DamagedIndexException(String.valueOf(e.getMessage()), e) : e);
+                    DiskFaults.isDamage(e) ? noted(new DamagedIndexException(String.valueOf(e.getMessage()), e)) : e);
+        } catch (DamagedIndexException e) {
+            done.completeExceptionally(noted(e));
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             done.completeExceptionally(e);
         }
@@ -374,7 +392,10 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
         table.close();
         if (!Files.exists(EarlyFile.in(folder))) throw new IOException(folder + " has lost more than its index");
         try {
-            table = mayRestore ? indexFolder.openAnother(table.summary().ids()) : indexFolder.openEmpty();
+            long ids = table.summary().ids();
+            if (!mayRestore) table = indexFolder.openEmpty();
+            else table = mayBeSound ? indexFolder.open(ids) : indexFolder.openAnother(ids);
+            mayBeSound = false;
         } catch (RocksDBException e) {
             throw new IOException("cannot make a new index in " + folder, e);
         }

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 class RocksStoreTest {
     private final RocksResources resources = new RocksResources();
@@ -288,6 +289,56 @@ class RocksStoreTest {
         }
         for (Path file : files) damage(file, 50);
         assertRefused("damaged_evidence", () -> open(data));
+    }
+
+    @Test
+    void soIsEvidenceThatIsMissing() throws IOException {
+        try (var store = open(data)) {
+            store.keepEvidence(new byte[] {1, 2, 3});
+        }
+        for (Path file : Folders.list(data.resolve("evidence"))) {
+            Files.delete(file);
+            try (var store = open(data)) {
+                assertArrayEquals(new byte[] {1, 2, 3}, store.evidence().getFirst());
+            }
+            assertArrayEquals(new byte[] {1, 2, 3}, Files.readAllBytes(file));
+        }
+    }
+
+    @Test
+    void aLookupThatMeetsAPassingErrorCostsNoIndex() {
+        try (var store = open(data)) {
+            store.add(new Addition(marker(1, 10), transfer(7, 50), new byte[1], 0, true))
+                    .join();
+            var passing = RocksLogs.failure(
+                    Status.Code.IOError, "While open a file for random read: 000009.sst: Too many open files");
+            store.condemn(new DamagedIndexException("its filter cannot be made", passing));
+            assertThrows(DamagedIndexException.class, () -> find(store, 7, 50));
+
+            assertEquals(marker(1, 10), store.repair().join());
+            assertEquals(new Entry(Outcome.APPLIED, Kind.TRANSFER, 10, 0, true), find(store, 7, 50));
+        }
+    }
+
+    /// The link stands for a mount point, which cannot be deleted or renamed.
+    @Test
+    void anIndexOnAVolumeOfItsOwnIsMadeAndRestoredThere() throws IOException {
+        Path volume = folder.resolve("volume");
+        Path found = Files.createDirectories(volume.resolve("lost+found"));
+        Path link = Files.createSymbolicLink(Files.createDirectory(data).resolve(RocksStore.INDEX), volume);
+        Path backup = folder.resolve("backup");
+        try (var store = open(data)) {
+            store.add(new Addition(marker(1, 10), transfer(7, 50), new byte[1], 0, true))
+                    .join();
+            store.backUp(backup).join();
+            store.clear().join();
+        }
+        Backups.restore(backup, data, LEDGER, BANK);
+
+        try (var store = open(data)) {
+            assertEquals(marker(1, 10), store.marker());
+        }
+        assertTrue(Files.isSymbolicLink(link) && Files.exists(found) && Files.exists(volume.resolve("CURRENT")));
     }
 
     @Test

@@ -81,6 +81,11 @@ public final class FolderStore implements ObjectStore {
         return !Files.exists(root) || Disks.numberOf(root) == Disks.numberOf(file);
     }
 
+    /// Whether its objects are on a disk, and on another than this file.
+    public boolean outlivesDiskOf(Path file) throws IOException {
+        return Files.exists(root) && Disks.areApart(root, file);
+    }
+
     @Override
     public void put(String name, long size, Supplier<InputStream> content) throws ObjectStoreException {
         Path file = pathOf(name);
