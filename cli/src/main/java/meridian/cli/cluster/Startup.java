@@ -15,6 +15,7 @@ import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.api.Api;
+import meridian.gateway.exchange.SandboxFile;
 import org.jspecify.annotations.Nullable;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.
@@ -92,6 +93,7 @@ public final class Startup {
                 .filter(process -> processes.find(process).isEmpty())
                 .toList();
 
+        declareSandbox();
         prepare(stopped);
         for (Entry process : stopped) {
             if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));
@@ -104,6 +106,19 @@ public final class Startup {
             if (process.kind() == ProcessKind.GATEWAY) BankTokens.upgrade(cluster, process);
         }
         if (cache.isPresent() && isFirstStart) cache.get().makeIfPossible();
+    }
+
+    /// A real bank's folder has no other bank's nodes.
+    private void declareSandbox() throws IOException {
+        List<Entry> nodes = cluster.nodes().stream()
+                .filter(node -> node.host().equals(cluster.file().thisHost()))
+                .toList();
+        if (nodes.stream().map(Entry::bank).distinct().count() < 2) return;
+        SandboxFile.write(
+                cluster.dir(),
+                nodes.stream()
+                        .map(node -> cluster.dir().relativize(cluster.settingsOf(node)))
+                        .toList());
     }
 
     private void makeCacheInBackground() throws IOException, InterruptedException {

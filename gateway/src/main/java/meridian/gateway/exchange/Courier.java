@@ -53,7 +53,8 @@ public final class Courier {
 
     private static final int TAKEN_KEPT = 16_384;
 
-    /// A transfer whose id stays unused for this much ledger time was lost with its gateway, or voided.
+    /// A transfer whose id stays unused for this long, by the ledger's clock and by this gateway's, was lost with its
+    /// gateway, or voided.
     private static final long LOST_MS = 10_000;
 
     /// The same for one whose request may still be waiting to sign it.
@@ -64,7 +65,7 @@ public final class Courier {
 
     /// The life of a message, which is named by its sender, its receiver and its content. It only goes forward
     /// here, and stays on the disk of each gateway that has it until it is [#TAKEN]. Only two other things end it,
-    /// and both are logged: seven days of ledger time, and a transfer that is not made or is voided. A state's
+    /// and both are logged: [seven days][Custody#runsOut], and a transfer that is not made or is voided. A state's
     /// position is its code.
     public enum Reach {
         /// It was refused, and is kept nowhere.
@@ -95,12 +96,6 @@ public final class Courier {
         }
     }
 
-    /// The errands to one bank. The oldest are being repeated, as far as they fit in memory.
-    private static final class Lane {
-        final SequencedSet<Errand> waiting = new LinkedHashSet<>();
-        int repeated;
-    }
-
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
@@ -110,9 +105,8 @@ public final class Courier {
     private final KeptMarks marks;
     private final TransferCheck transfers;
     private final Map<Name, Errand> errands = new HashMap<>();
-    private final Map<Integer, Lane> lanes = new HashMap<>();
+    private final Lanes lanes;
     private final SequencedSet<Name> taken = new LinkedHashSet<>();
-    private final Room inMemory;
     private final Room forRecalls;
     private final Room forPaid;
 
@@ -125,7 +119,7 @@ public final class Courier {
         custody = new Custody(gateway, loop, spool);
         marks = new KeptMarks(gateway);
         transfers = new TransferCheck(gateway, loop);
-        inMemory = new Room(gateway, MAX_BYTES, heap);
+        lanes = new Lanes(new Room(gateway, MAX_BYTES, heap), next -> repeat(next, next.round, loop.nanoTime()));
         forRecalls = new Room(gateway, MAX_BYTES);
         forPaid = new Room(gateway, MAX_PAID_BYTES);
     }
@@ -135,17 +129,26 @@ public final class Courier {
         Stream.of(Side.TO, Side.PAID)
                 .flatMap(side -> spool.items(side).stream())
                 .sorted(Comparator.comparingLong(Spool.Item::madeMs))
-                .forEach(item -> {
-                    var errand = new Errand(item, true);
-                    Errand known = errands.get(errand.name());
+                .forEach(this::takeUp);
+    }
 
-                    if (known != null && known.item.madeMs() >= item.madeMs()) {
-                        if (known.item.madeMs() > item.madeMs()) spool.remove(item);
-                        return;
-                    }
-                    if (known != null) end(known);
-                    add(errand);
-                });
+    /// The newest file of a message says how long it lives.
+    private void takeUp(Spool.Item item) {
+        var errand = new Errand(item, true);
+        Errand known = errands.get(errand.name());
+        if (known == null && taken.contains(errand.name())) {
+            spool.remove(item);
+            return;
+        }
+        if (known != null && known.item.madeMs() >= item.madeMs()) {
+            if (known.item.madeMs() > item.madeMs()) known.twins.add(item);
+            return;
+        }
+        if (known != null && forget(known)) {
+            errand.twins.addAll(known.twins);
+            errand.twins.add(known.item);
+        }
+        add(errand);
     }
 
     boolean hasErrands() {
@@ -234,11 +237,7 @@ public final class Courier {
         if (errand == null || (noted.reach() != Reach.IN_INBOX && noted.reach() != Reach.TAKEN)) return;
         if (errand.reach != Reach.TAKEN) errand.reach = noted.reach();
         boolean sharesProcess = from.bank() == gateway.bank() ? post.isToItself(from) : spool.isSharedWith(from.bank());
-        keptAt(errand, sharesProcess || isOwn(noted.disk()));
-    }
-
-    private boolean isOwn(long disk) {
-        return disk != Spool.UNNAMED && disk == spool.disk();
+        keptAt(errand, sharesProcess || spool.mayBeOn(noted.disk()));
     }
 
     private void keptAt(Errand errand, boolean sharesDisk) {
@@ -262,7 +261,7 @@ public final class Courier {
     void copied(int from, Note.Copied copied) {
         Errand errand = errands.get(new Name(copied.receiver(), copied.ref()));
         if (errand == null || from != gateway.bank()) return;
-        keptAt(errand, isOwn(copied.disk()));
+        keptAt(errand, spool.mayBeOn(copied.disk()));
     }
 
     /// A taken message stays until its mark is set, so that no crash comes between the two.
@@ -298,7 +297,7 @@ public final class Courier {
         byte[] letter = Note.encode(notice);
         boolean isNew = !errands.containsKey(name);
         Errand errand = keep(name, notice, letter);
-        boolean isWaiting = laneTo(name.receiver()).waiting.contains(errand);
+        boolean isWaiting = lanes.isWaiting(errand);
         boolean begins = errand.payment == Payment.INTENDED && !isWaiting;
         errand.payment = Payment.MADE;
         if (begins) repeat(errand, ++errand.round, loop.nanoTime());
@@ -367,7 +366,7 @@ public final class Courier {
         if (errand.saving.getNow(true)) return;
         errand.saving = reviewAfter(spool.put(errand.item, letter), errand);
         var _ = errand.saving.thenAccept(isSaved -> {
-            if (isSaved && laneTo(errand.item.bank()).waiting.contains(errand)) errand.letter = null;
+            if (isSaved && lanes.isWaiting(errand)) errand.letter = null;
         });
     }
 
@@ -375,20 +374,7 @@ public final class Courier {
         Spool.Item item = errand.item;
         errands.put(errand.name(), errand);
         roomFor(item.side()).charge(item.bank(), item.weight());
-        laneTo(item.bank()).waiting.add(errand);
-        advance(item.bank());
-    }
-
-    private void advance(int bank) {
-        Lane lane = laneTo(bank);
-        while (!lane.waiting.isEmpty()
-                && (lane.repeated == 0
-                        || inMemory.admits(bank, lane.waiting.getFirst().item.weight()))) {
-            Errand next = lane.waiting.removeFirst();
-            lane.repeated++;
-            inMemory.charge(bank, next.item.weight());
-            repeat(next, next.round, loop.nanoTime());
-        }
+        lanes.add(errand);
     }
 
     private void repeat(Errand errand, int round, long sinceNanos) {
@@ -412,13 +398,15 @@ public final class Courier {
         if (ageNanos >= RECEIVERS_HEAD_START_NANOS && errand.transfer != null) standInForRequest(errand, letter);
     }
 
-    /// Null if it cannot be read. One that is damaged ends.
+    /// Null if it cannot be read. One that is damaged is forgotten until another copy of it is taken up.
     private byte @Nullable [] load(Errand errand) {
         byte[] stored = spool.read(errand.item);
         if (stored == null) return null;
         Note.Notice notice = custody.check(errand.item, stored);
         if (notice == null) {
-            end(errand);
+            var _ = forget(errand);
+            spool.discard(errand.item);
+            loop.post(() -> errand.twins.forEach(this::takeUp));
             return null;
         }
         errand.transfer = notice.transfer();
@@ -452,9 +440,14 @@ public final class Courier {
             case PAID -> seekDisk(send(errand.name(), notice), notice);
             case NEVER -> dropUnpaid(errand);
             case UNUSED -> {
-                if (errand.unusedSinceMs == 0) errand.unusedSinceMs = nowMs;
-                if (nowMs - errand.unusedSinceMs > (errand.payment == Payment.DOUBTED ? LOST_MS : UNSIGNED_MS))
-                    dropUnpaid(errand);
+                if (errand.unusedSinceMs == 0) {
+                    errand.unusedSinceMs = nowMs;
+                    errand.unusedSinceNanos = loop.nanoTime();
+                }
+                long ownMs = Duration.ofNanos(loop.nanoTime() - errand.unusedSinceNanos)
+                        .toMillis();
+                long unusedMs = Math.min(nowMs - errand.unusedSinceMs, ownMs);
+                if (unusedMs > (errand.payment == Payment.DOUBTED ? LOST_MS : UNSIGNED_MS)) dropUnpaid(errand);
             }
             case UNKNOWN -> errand.unusedSinceMs = 0;
         }
@@ -471,22 +464,22 @@ public final class Courier {
     }
 
     private void end(Errand errand) {
-        if (!errands.remove(errand.name(), errand)) return;
+        if (!forget(errand)) return;
+        spool.remove(errand.item);
+        errand.twins.forEach(spool::remove);
+    }
+
+    /// Its files stay. False if it was forgotten before.
+    private boolean forget(Errand errand) {
+        if (!errands.remove(errand.name(), errand)) return false;
         int bank = errand.item.bank();
         errand.letter = null;
-        spool.remove(errand.item);
         roomFor(errand.item.side()).charge(bank, -errand.item.weight());
-        if (laneTo(bank).waiting.remove(errand)) return;
-        laneTo(bank).repeated--;
-        inMemory.charge(bank, -errand.item.weight());
-        loop.post(() -> advance(bank));
+        if (lanes.remove(errand)) loop.post(() -> lanes.advance(bank));
+        return true;
     }
 
     private Room roomFor(Side side) {
         return side == Side.PAID ? forPaid : forRecalls;
-    }
-
-    private Lane laneTo(int bank) {
-        return lanes.computeIfAbsent(bank, _ -> new Lane());
     }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.client.Lineage;
@@ -83,6 +84,7 @@ final class Credits {
     private Position next = Position.START;
     private long readMs;
     private long warnsNanos;
+    private boolean isFollowing;
     private boolean hasCaughtUp;
 
     Credits(Gateway gateway, Loop loop, FateStore store, Listener listener) {
@@ -102,8 +104,31 @@ final class Credits {
         next = new Position(Math.min(stored.height(), replaced), Math.max(stored.restarts(), lineage.restarts()));
         if (replaced < Long.MAX_VALUE) store.rewind(next);
         warnsNanos = loop.nanoTime() + STUCK_NANOS;
-        ask();
+        if (store.isChecked()) readOn();
+        else loop.post(() -> repair(new CreditRepair(store)));
         return next.height();
+    }
+
+    /// It has read nothing until this has ended.
+    private void repair(CreditRepair repair) {
+        if (repair.scansOn(next.height())) {
+            loop.post(() -> repair(repair));
+        } else if (repair.isDone()) {
+            store.markChecked();
+            readOn();
+        } else {
+            ask(repair.nextHeight(), page -> {
+                var changed = new LinkedHashMap<UUID, List<Fate>>();
+                for (FeedEntry entry : repair.doubtedIn(page.proven)) {
+                    Fate credit = creditIn(entry, page.isSealed.test(entry), changed);
+                    if (credit == null) continue;
+                    CreditRepair.report(Unreadable.nameOf(gateway, gateway.bank()), credit);
+                    if (credit.isSealed() && Seal.isAccepted(entry.reference())) listener.creditedAfterAll(credit);
+                }
+                store.write(changed, List.of(), next);
+                repair(repair);
+            });
+        }
     }
 
     /// Of an entry that it has read.
@@ -119,7 +144,7 @@ final class Credits {
     }
 
     boolean hasRead(long height) {
-        return next.height() > height;
+        return isFollowing && next.height() > height;
     }
 
     /// Completes once it has every credit up to this height, or fails with an [UnavailableException].
@@ -223,15 +248,25 @@ final class Credits {
         store.write(Map.of(unpaid.id(), all), List.of(), next);
     }
 
-    private void ask() {
+    private void readOn() {
+        isFollowing = true;
         // Its listener goes by the ledger's time.
         if (gateway.agents().timeMillis() == 0) {
-            loop.after(PACE_NANOS, this::ask);
+            loop.after(PACE_NANOS, this::readOn);
             return;
         }
         long askedNanos = loop.nanoTime();
+        ask(next.height(), page -> {
+            take(page.proven, page.restarts, page.isSealed);
+            long pauseNanos = Math.max(0, askedNanos + PACE_NANOS - loop.nanoTime());
+            loop.after(page.proven.reachesTheEnd() ? pauseNanos : 0, this::readOn);
+        });
+    }
+
+    /// It asks until it has the page.
+    private void ask(long height, Consumer<Page> then) {
         var _ = gateway.post()
-                .feed(next.height(), next.restarts(), PAGE_TIMEOUT)
+                .feed(height, next.restarts(), PAGE_TIMEOUT)
                 .thenComposeAsync(
                         page -> seals.of(page.proven().entries(0), PAGE_TIMEOUT)
                                 .thenApply(isSealed -> new Page(page.proven(), page.restarts(), isSealed)),
@@ -239,14 +274,9 @@ final class Credits {
                 .whenComplete((page, failure) -> loop.post(() -> {
                     if (page == null) {
                         warnIfStuck(failure);
-                        loop.after(PAUSE_AFTER_FAILURE, this::ask);
+                        loop.after(PAUSE_AFTER_FAILURE, () -> ask(height, then));
                     } else {
-                        take(page.proven(), page.restarts(), page.isSealed());
-                        loop.after(
-                                page.proven().reachesTheEnd()
-                                        ? Math.max(0, askedNanos + PACE_NANOS - loop.nanoTime())
-                                        : 0,
-                                this::ask);
+                        then.accept(page);
                     }
                 }));
     }
@@ -261,29 +291,23 @@ final class Credits {
     private void take(ProvenPage page, int restarts, Predicate<FeedEntry> isSealed) {
         var changed = new LinkedHashMap<UUID, List<Fate>>();
         var named = new ArrayList<FateStore.Named>();
+        var tellings = new ArrayList<Runnable>();
         listener.reading(page.timeMs());
         for (FeedEntry entry : page.entries(0)) {
-            boolean isTransfer = entry.event() == FeedEntry.Event.TRANSFER;
             boolean hasSeal = isSealed.test(entry);
             if (hasSeal)
                 Seal.shortNameIn(entry.reference())
                         .ifPresent(name -> named.add(new FateStore.Named(name, Fate.ofCredit(entry, true))));
             for (UUID key : EarlierPayments.keysOf(entry, gateway.genesis()))
                 named.add(new FateStore.Named(Seal.shortName(key), Fate.ofCredit(entry, hasSeal)));
-            if (!entry.payee() || !(isTransfer || entry.event() == FeedEntry.Event.HOLD_POSTED)) continue;
-            Fate credit = Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
-            List<Fate> known = changed.computeIfAbsent(credit.id(), store::fatesOf);
-            // A payer that signs without a gateway can use an id again, and must not change what was told of it.
-            // But a hold that has ousted an offer is still the id's first use.
-            if (known.stream()
-                    .noneMatch(fate -> fate.payer() == credit.payer()
-                            && (isTransfer || !fate.verdict().equals(ID_REUSED))))
-                changed.put(credit.id(), with(known, credit));
-            else if (!known.contains(credit)) continue;
-            listener.credited(credit, hasSeal && Seal.isAccepted(entry.reference()));
+            Fate credit = creditIn(entry, hasSeal, changed);
+            if (credit != null)
+                tellings.add(() -> listener.credited(credit, hasSeal && Seal.isAccepted(entry.reference())));
         }
         next = new Position(page.throughHeight() + 1, restarts);
         store.write(changed, named, next);
+        // Only now, or what the listener stores of a credit could outlive the credit.
+        tellings.forEach(Runnable::run);
         warnsNanos = loop.nanoTime() + STUCK_NANOS;
         readMs = page.timeMs();
         hasCaughtUp |= page.reachesTheEnd();
@@ -291,6 +315,26 @@ final class Credits {
         for (Waiter waiter : List.copyOf(waiters)) {
             if (waiter.height < next.height() && waiters.remove(waiter)) waiter.then.run();
         }
+    }
+
+    /// Adds an entry's credit to the fates that are to be written. Null if it is none, or its id had another use.
+    private @Nullable Fate creditIn(FeedEntry entry, boolean hasSeal, Map<UUID, List<Fate>> changed) {
+        boolean isTransfer = entry.event() == FeedEntry.Event.TRANSFER;
+        if (!entry.payee() || !(isTransfer || entry.event() == FeedEntry.Event.HOLD_POSTED)) return null;
+        Fate credit = Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
+        List<Fate> known = new ArrayList<>(changed.computeIfAbsent(credit.id(), store::fatesOf));
+        // What this very operation has ended follows from the credit.
+        known.removeIf(fate -> !fate.isCredit()
+                && fate.payer() == credit.payer()
+                && fate.place().equals(credit.place()));
+        // A payer that signs without a gateway can use an id again, and must not change what was told of it.
+        // But a hold that has ousted an offer is still the id's first use.
+        if (known.stream()
+                .anyMatch(fate -> fate.payer() == credit.payer()
+                        && (isTransfer || !fate.verdict().equals(ID_REUSED))))
+            return known.contains(credit) ? credit : null;
+        changed.put(credit.id(), with(known, credit));
+        return credit;
     }
 
     private static List<Fate> with(List<Fate> known, Fate added) {

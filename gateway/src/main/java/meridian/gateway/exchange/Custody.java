@@ -11,11 +11,30 @@ import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
 /// The rules by which sender and receiver alike keep a message in their [Spool].
-record Custody(Gateway gateway, Loop loop, Spool spool) {
+final class Custody {
     /// It outlasts a long weekend.
     private static final Duration LIFE = Duration.ofDays(7);
 
+    /// No message runs out so soon after a start, when a clock may yet be set right and a receiver may yet return. It
+    /// is
+    /// shorter than the [life][Lives] that a knock begins.
+    private static final Duration GRACE = Duration.ofMinutes(5);
+
     private static final System.Logger LOG = System.getLogger(Custody.class.getName());
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Spool spool;
+    private final long startNanos;
+    private final long startMs;
+
+    Custody(Gateway gateway, Loop loop, Spool spool) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.spool = spool;
+        startNanos = loop.nanoTime();
+        startMs = loop.wallMillis();
+    }
 
     /// The ledger's clock stands still in an outage, so this gateway's own may lengthen a life. It never shortens one.
     Item itemOf(Side side, int bank, Ticket.Ref ref, int bytes) {
@@ -31,15 +50,20 @@ record Custody(Gateway gateway, Loop loop, Spool spool) {
         } catch (MalformedException _) {
             // That is damage too.
         }
-        log(Level.ERROR, item, "is damaged on this disk, so it takes another gateway's copy or a resend");
+        log(Level.ERROR, item, "is damaged on this disk, so it takes another copy or a resend");
         return null;
     }
 
-    /// Says whether its time is over, which it also tells the operator. The caller then ends it.
+    /// Says whether its time is over by the ledger's clock and by this gateway's, whose steps ahead do not count. If
+    /// so,
+    /// it is left to the operator, and the caller ends it.
     boolean runsOut(Item item) {
-        if (gateway.agents().timeMillis() - item.madeMs() <= LIFE.toMillis()) return false;
+        long runningMs = Duration.ofNanos(loop.nanoTime() - startNanos).toMillis();
+        long ownMs = Math.min(loop.wallMillis(), startMs + runningMs);
+        long ageMs = Math.min(gateway.agents().timeMillis(), ownMs) - item.madeMs();
+        if (ageMs <= LIFE.toMillis() || runningMs < GRACE.toMillis()) return false;
         log(Level.ERROR, item, "has run out: nobody has acknowledged it in seven days");
-        spool.countRunOut(item.side());
+        spool.setAside(item);
         return true;
     }
 

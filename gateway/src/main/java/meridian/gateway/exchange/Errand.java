@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,12 @@ final class Errand {
 
     /// The ledger time at which its id was first found unused, or 0.
     long unusedSinceMs;
+
+    /// The same by the loop's clock.
+    long unusedSinceNanos;
+
+    /// Other files of this message. They stay until it ends, since its own may turn out to be damaged.
+    final SequencedSet<Spool.Item> twins = new LinkedHashSet<>();
 
     /// On the disk of another process, be it the receiver's or this bank's.
     boolean isElsewhere;

@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
@@ -24,6 +26,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Role;
 import meridian.transport.loop.ThreadLoop;
+import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /// Runs the [Lives] of one bank's [Exchange] on real threads and files. Until the first, the bank has no thread,
@@ -31,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ExchangeHost.class.getName());
     private static final Duration CLOSING = Duration.ofSeconds(2);
+    private static final Executor IN_A_MOMENT =
+            CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS, LetterShelf.CALLERS);
     private static final Executor IN_A_MINUTE =
             CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES, LetterShelf.CALLERS);
 
@@ -48,14 +53,14 @@ public final class ExchangeHost implements AutoCloseable {
     /// The index of release 4.0.0, which lacks entries of today's.
     private final Path formerFolder;
 
-    private final Spool spool;
-    private final LetterShelf shelf;
+    private final FolderSpool spool;
     private final SaltKeys keys;
     private final Supplier<Translator> translator;
     private final Machine machine = new Machine();
     private final Lives lives;
     private final AtomicLong sentRunOut = new AtomicLong();
     private final AtomicLong receivedRunOut = new AtomicLong();
+    private final AtomicBoolean isRestorePlanned = new AtomicBoolean();
     private volatile boolean isClosed;
 
     public ExchangeHost(HostedGateway hosted, Path paymentKey, SaltKeys keys, Supplier<Translator> translator) {
@@ -73,7 +78,7 @@ public final class ExchangeHost implements AutoCloseable {
                 paymentKey,
                 gateway.genesis().hash(),
                 () -> gateway.roster().nodes(Role.CORE).stream().map(Node::name).toList());
-        shelf = new LetterShelf(
+        var shelf = new LetterShelf(
                 backups.store(), "letters/" + whose, keys, () -> disk.holdsLedger() || !backups.sharesDiskWith(data));
         spool = new FolderSpool(
                 data.resolve("letters.1-" + whose),
@@ -81,20 +86,21 @@ public final class ExchangeHost implements AutoCloseable {
                 shelf,
                 side -> (side == Spool.Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet(),
                 bank -> bank != gateway.bank() && HOSTED.contains(bank),
-                disk::name);
+                disk);
         HOSTED.add(gateway.bank());
         lives = new Lives(gateway, machine);
     }
 
     /// Begins at once if an earlier process had, so that the index of credits keeps up and waiting messages go out.
     public void resume() {
+        spool.onNeedToRestore(() -> planRestore(IN_A_MOMENT));
         lives.awaitKnock();
         boolean isUpgraded = Files.exists(formerFolder);
         if (isUpgraded) retire(formerFolder, spool);
-        if (isUpgraded || Files.exists(folder) || mayHaveErrands()) {
+        if (isUpgraded || !Files.notExists(folder) || mayHaveErrands()) {
             var _ = exchange();
         }
-        LetterShelf.CALLERS.execute(this::restore);
+        planRestore(LetterShelf.CALLERS);
     }
 
     private boolean mayHaveErrands() {
@@ -106,23 +112,36 @@ public final class ExchangeHost implements AutoCloseable {
         }
     }
 
+    private void planRestore(Executor when) {
+        if (!isRestorePlanned.getAndSet(true)) when.execute(this::restore);
+    }
+
     private void restore() {
+        isRestorePlanned.set(false);
         if (isClosed) return;
-        boolean isDone = shelf.restore(spool, () -> {
+        boolean isDone = spool.restore(() -> {
             if (!isClosed) exchange().takeUpRestored();
         });
-        if (!isDone) IN_A_MINUTE.execute(this::restore);
+        if (!isDone) planRestore(IN_A_MINUTE);
     }
 
     /// Its position was that of the oldest credit that the bank's system had yet to take. If none has reached
     /// the disk, every credit may be owed.
     static void retire(Path formerFolder, Spool spool) {
+        try {
+            if (spool.mark() != null || spool.putMark(markOf(formerFolder)).join())
+                DurableFiles.deleteTree(formerFolder);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.log(Level.WARNING, "cannot take over " + formerFolder + ": " + e.getMessage());
+        }
+    }
+
+    private static Spool.Mark markOf(Path formerFolder) {
         try (var former = new RocksFates(formerFolder)) {
             FateStore.Position owed = former.position();
-            var mark = new Spool.Mark(owed.height(), 0, Math.max(0, owed.restarts()));
-            if (spool.mark() != null || spool.putMark(mark).join()) former.clear();
-        } catch (UnavailableException | UncheckedIOException e) {
-            LOG.log(Level.WARNING, "cannot take over " + formerFolder + ": " + e.getMessage());
+            return new Spool.Mark(owed.height(), 0, Math.max(0, owed.restarts()));
+        } catch (UnavailableException _) {
+            return Spool.Mark.ALL_OWED;
         }
     }
 

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import meridian.client.Feed;
 import meridian.gateway.iso.Gist;
+import org.jspecify.annotations.Nullable;
 
 /// A bank's index of its credits and of the offers that it has seen end, by id, and of the payments from and to it by
 /// their short names. It may lose its latest writes or all of them, but never an earlier one alone. The payments are
@@ -43,6 +45,17 @@ public interface FateStore extends AutoCloseable {
 
     /// Drops all from this position's height on, and then takes that position.
     void rewind(Position position);
+
+    /// False if release 5.0.0 has written it since it was last checked, so that it needs a [CreditRepair].
+    boolean isChecked();
+
+    void markChecked();
+
+    /// Shows `each` the fates of one id after another, and gives the id after which to go on, or null at the end.
+    ///
+    /// @param after null to begin
+    @Nullable
+    UUID scan(@Nullable UUID after, int rows, Consumer<List<Fate>> each);
 
     void clear();
 

@@ -1,5 +1,7 @@
 package meridian.gateway.exchange;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
@@ -15,11 +17,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.store.Chores;
+import meridian.client.store.DiskFaults;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
@@ -36,41 +38,54 @@ final class FolderSpool implements Spool {
     private static final Pattern NAME =
             Pattern.compile("(TO|PAID|FROM)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})");
 
+    /// An empty file that stands for a message that has ended, until the backup store is rid of it too.
+    private static final String ENDED = ".ended";
+
+    private static final String RUN_OUT = ".run-out";
+
     /// So that no loop waits for a sync, and no other bank for this one's disk. One item always has the same.
     private final List<Chores> writers = Stream.generate(Chores::new).limit(8).toList();
 
     private final Path folder;
-    private final Path markFile;
+    private final List<Path> markFiles;
     private final LetterShelf shelf;
     private final Consumer<Side> runOut;
     private final IntPredicate isNeighbour;
-    private final LongSupplier disk;
+    private final Disk disk;
+    private volatile Runnable needsRestore = () -> {};
 
     FolderSpool(
-            Path folder,
-            Path markFile,
-            LetterShelf shelf,
-            Consumer<Side> runOut,
-            IntPredicate isNeighbour,
-            LongSupplier disk) {
+            Path folder, Path markFile, LetterShelf shelf, Consumer<Side> runOut, IntPredicate isNeighbour, Disk disk) {
         this.folder = folder;
-        this.markFile = markFile;
+        markFiles = List.of(markFile, markFile.resolveSibling("copy-of-" + markFile.getFileName()));
         this.shelf = shelf;
         this.runOut = runOut;
         this.isNeighbour = isNeighbour;
         this.disk = disk;
     }
 
+    /// @param soon is run on any thread whenever a [#restore] would help
+    void onNeedToRestore(Runnable soon) {
+        needsRestore = soon;
+    }
+
     @Override
     public List<Item> items(Side side) {
-        if (!Files.exists(folder)) return List.of();
+        return itemsEndingIn("").stream().filter(item -> item.side() == side).toList();
+    }
+
+    private List<Item> itemsEndingIn(String suffix) {
         var items = new ArrayList<Item>();
         try (Stream<Path> files = Files.list(folder)) {
             for (Path file : files.toList()) {
-                Item item = itemNamed(
-                        String.valueOf(file.getFileName()), (int) file.toFile().length());
-                if (item != null && item.side() == side) items.add(item);
+                String name = String.valueOf(file.getFileName());
+                if (!name.endsWith(suffix)) continue;
+                Item item = itemNamed(name.substring(0, name.length() - suffix.length()), (int)
+                        file.toFile().length());
+                if (item != null) items.add(item);
             }
+        } catch (NoSuchFileException _) {
+            return List.of();
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list the waiting messages in " + folder, e);
         }
@@ -96,16 +111,103 @@ final class FolderSpool implements Spool {
             return new byte[0];
         } catch (IOException e) {
             report("read from", e);
+            needsRestore.run();
             return null;
         }
     }
 
     @Override
     public void remove(Item item) {
-        shelf.remove(item);
+        onWriter(item, () -> {
+            if (!shelf.mayHave(item)) {
+                Files.deleteIfExists(fileOf(item));
+                return;
+            }
+            // A full disk still takes a new name.
+            rename(item, ENDED);
+            if (Files.exists(folder)) Files.write(fileOf(item, ENDED), new byte[0]);
+            if (!shelf.isListed()) return;
+            var _ = shelf.remove(item).thenAccept(isGone -> {
+                if (isGone) forgetEnd(item);
+                else needsRestore.run();
+            });
+        });
+    }
+
+    @Override
+    public void discard(Item item) {
+        onWriter(item, () -> Files.deleteIfExists(fileOf(item)));
+        writerOf(item).execute(needsRestore);
+    }
+
+    @Override
+    public void setAside(Item item) {
+        runOut.accept(item.side());
+        onWriter(item, () -> rename(item, RUN_OUT));
+    }
+
+    /// Deletes from the backup store what has ended, puts back from there what is missing or differs here, and runs
+    /// `then` if there was any. It blocks, and says whether nothing is left to try again.
+    boolean restore(Runnable then) {
+        List<Item> shelved = shelf.list();
+        if (shelved == null) return false;
+        boolean isWhole = true;
+        boolean hasRestored = false;
+        for (Item item : shelved) {
+            byte[] letter = shelf.read(item);
+            isWhole &= letter != null;
+            if (letter == null || letter.length == 0 || has(item, letter)) continue;
+            isWhole &= CompletableFuture.supplyAsync(() -> putBack(item, letter), writerOf(item))
+                    .join();
+            hasRestored = true;
+        }
+        if (hasRestored) then.run();
+        return deleteEnded() && isWhole;
+    }
+
+    private boolean has(Item item, byte[] letter) {
+        try {
+            return Arrays.equals(letter, Files.readAllBytes(fileOf(item)));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /// It may have ended since its copy was read.
+    private boolean putBack(Item item, byte[] letter) {
+        return !shelf.mayHave(item) || Files.exists(fileOf(item, ENDED)) || write(fileOf(item), letter);
+    }
+
+    private boolean deleteEnded() {
+        try {
+            for (Item item : itemsEndingIn(ENDED)) {
+                if (shelf.mayHave(item) && !shelf.delete(item)) return false;
+                forgetEnd(item);
+            }
+            return true;
+        } catch (UncheckedIOException e) {
+            report("list", e);
+            return false;
+        }
+    }
+
+    private void forgetEnd(Item item) {
+        onWriter(item, () -> Files.deleteIfExists(fileOf(item, ENDED)));
+    }
+
+    private void rename(Item item, String suffix) throws IOException {
+        if (Files.exists(fileOf(item))) Files.move(fileOf(item), fileOf(item, suffix), ATOMIC_MOVE);
+    }
+
+    @FunctionalInterface
+    private interface Deletion {
+        void run() throws IOException;
+    }
+
+    private void onWriter(Item item, Deletion deletion) {
         writerOf(item).execute(() -> {
             try {
-                Files.deleteIfExists(fileOf(item));
+                deletion.run();
             } catch (IOException e) {
                 report("delete from", e);
             }
@@ -119,33 +221,38 @@ final class FolderSpool implements Spool {
 
     @Override
     public long disk() {
-        return disk.getAsLong();
+        return disk.name();
     }
 
     @Override
-    public void countRunOut(Side side) {
-        runOut.accept(side);
+    public boolean mayBeOn(long named) {
+        return disk.mayBe(named);
     }
 
     @Override
     public @Nullable Mark mark() {
-        try {
-            byte[] stored = Files.readAllBytes(markFile);
-            var in = new Reader(stored);
-            var mark = new Mark(Math.max(1, in.u64()), in.u32(), in.u32());
-            MalformedException.require(Arrays.equals(stored, encode(mark)), "it is damaged");
-            return mark;
-        } catch (NoSuchFileException _) {
-            return null;
-        } catch (IOException | MalformedException e) {
-            LOG.log(Level.ERROR, "cannot read " + markFile + ", so the inbox may omit older credits of the feed: " + e);
-            return null;
+        if (markFiles.stream().allMatch(Files::notExists)) return null;
+        for (Path file : markFiles) {
+            try {
+                byte[] stored = DiskFaults.read(file);
+                var in = new Reader(stored);
+                var mark = new Mark(Math.max(1, in.u64()), in.u32(), in.u32());
+                MalformedException.require(Arrays.equals(stored, encode(mark)), "wrong checksum");
+                return mark;
+            } catch (MalformedException _) {
+                LOG.log(Level.WARNING, file + " is damaged or missing");
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read " + file, e);
+            }
         }
+        LOG.log(Level.ERROR, "no copy of " + markFiles.getFirst() + " is sound, so the inbox tells every credit again");
+        return Mark.ALL_OWED;
     }
 
     @Override
     public CompletableFuture<Boolean> putMark(Mark mark) {
-        return CompletableFuture.supplyAsync(() -> write(markFile, encode(mark)), writers.getFirst());
+        return CompletableFuture.supplyAsync(
+                () -> markFiles.stream().allMatch(file -> write(file, encode(mark))), writers.getFirst());
     }
 
     private static byte[] encode(Mark mark) {
@@ -165,7 +272,11 @@ final class FolderSpool implements Spool {
     }
 
     private Path fileOf(Item item) {
-        return folder.resolve(nameOf(item));
+        return fileOf(item, "");
+    }
+
+    private Path fileOf(Item item, String suffix) {
+        return folder.resolve(nameOf(item) + suffix);
     }
 
     static String nameOf(Item item) {
@@ -190,7 +301,7 @@ final class FolderSpool implements Spool {
         return writers.get(Math.floorMod(item.ref().low(), writers.size()));
     }
 
-    private void report(String verb, IOException failure) {
+    private void report(String verb, Exception failure) {
         LOG.log(Level.ERROR, "cannot " + verb + " the waiting messages in " + folder + ": " + failure);
     }
 }

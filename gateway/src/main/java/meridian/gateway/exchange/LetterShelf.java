@@ -6,8 +6,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.ByteArrayInputStream;
 import java.lang.System.Logger.Level;
 import java.security.GeneralSecurityException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -26,8 +27,7 @@ import meridian.protocol.port.ObjectStoreException;
 import org.jspecify.annotations.Nullable;
 
 /// One bank's copies of messages in the backup store, for those whose sender and receiver share a disk. The store is
-/// not
-/// trusted, so they are encrypted. Any thread may call it.
+/// not trusted, so they are encrypted. Any thread may call it.
 final class LetterShelf {
     private static final System.Logger LOG = System.getLogger(LetterShelf.class.getName());
     private static final int TAG_BYTES = 16;
@@ -43,7 +43,11 @@ final class LetterShelf {
     private final String folder;
     private final SaltKeys keys;
     private final BooleanSupplier isAnotherDisk;
-    private final Map<Item, CompletableFuture<Boolean>> lastPuts = new ConcurrentHashMap<>();
+
+    /// By the name of each copy that the store may have.
+    private final Map<String, CompletableFuture<Boolean>> lastPuts = new ConcurrentHashMap<>();
+
+    private volatile boolean isListed;
 
     /// @param isAnotherDisk may block
     LetterShelf(ObjectStore store, String folder, SaltKeys keys, BooleanSupplier isAnotherDisk) {
@@ -56,52 +60,66 @@ final class LetterShelf {
     /// See [Spool#shelve].
     CompletableFuture<Boolean> put(Item item, byte[] letter) {
         var putting = CompletableFuture.supplyAsync(() -> isAnotherDisk.getAsBoolean() && write(item, letter), CALLERS);
-        lastPuts.put(item, putting);
+        lastPuts.put(nameOf(item), putting);
         return putting;
     }
 
-    void remove(Item item) {
-        CompletableFuture<Boolean> last = lastPuts.remove(item);
-        if (last == null) return;
-        var _ = last.thenRunAsync(
-                () -> {
-                    try {
-                        store.delete(nameOf(item));
-                    } catch (ObjectStoreException e) {
-                        report("delete", e);
-                    }
-                },
-                CALLERS);
+    /// Until then, the store may have a copy of any message.
+    boolean isListed() {
+        return isListed;
     }
 
-    /// Puts back what the spool lacks, and runs `then` if there was any. It blocks, and says whether nothing is left to
-    /// try again.
-    boolean restore(Spool spool, Runnable then) {
-        boolean isWhole = true;
-        boolean hasRestored = false;
+    boolean mayHave(Item item) {
+        return item.side() == Spool.Side.PAID && (!isListed || lastPuts.containsKey(nameOf(item)));
+    }
+
+    /// Completes on any thread, with whether the store is rid of it.
+    CompletableFuture<Boolean> remove(Item item) {
+        return lastPuts.getOrDefault(nameOf(item), completedFuture(true)).thenApplyAsync(_ -> delete(item), CALLERS);
+    }
+
+    /// The same, but it blocks and waits for no [#put].
+    boolean delete(Item item) {
         try {
-            for (String name : store.list(folder)) {
-                Item item = FolderSpool.itemNamed(name.substring(folder.length() + 1), 0);
-                byte[] sealed = item == null ? null : store.get(name, 0, Letter.MAX_BYTES + TAG_BYTES);
-                if (item == null || sealed == null) continue;
-                byte[] letter = open(name, sealed);
-                if (letter == null) {
-                    LOG.log(Level.ERROR, name + " in the backup store is damaged, or its salt secret is missing here");
-                    isWhole = false;
-                    continue;
-                }
-                var whole = new Item(item.side(), item.bank(), item.ref(), item.madeMs(), letter.length);
-                lastPuts.putIfAbsent(whole, completedFuture(true));
-                if (Arrays.equals(letter, spool.read(whole))) continue;
-                isWhole &= spool.put(whole, letter).join();
-                hasRestored = true;
-            }
+            store.delete(nameOf(item));
+            lastPuts.remove(nameOf(item));
+            return true;
+        } catch (ObjectStoreException e) {
+            report("delete", e);
+            return false;
+        }
+    }
+
+    /// It blocks. Null if the store fails.
+    @Nullable
+    List<Item> list() {
+        try {
+            List<Item> items = store.list(folder).stream()
+                    .map(name -> FolderSpool.itemNamed(name.substring(folder.length() + 1), 0))
+                    .filter(Objects::nonNull)
+                    .toList();
+            items.forEach(item -> lastPuts.putIfAbsent(nameOf(item), completedFuture(true)));
+            isListed = true;
+            return items;
+        } catch (ObjectStoreException e) {
+            report("list", e);
+            return null;
+        }
+    }
+
+    /// It blocks, and answers like [Spool#read]. A damaged copy cannot be told from one whose secret is yet to come.
+    byte @Nullable [] read(Item item) {
+        String name = nameOf(item);
+        try {
+            byte[] sealed = store.get(name, 0, Letter.MAX_BYTES + TAG_BYTES);
+            byte[] letter = sealed == null ? new byte[0] : open(name, sealed);
+            if (letter == null)
+                LOG.log(Level.ERROR, name + " in the backup store is damaged, or its salt secret is missing here");
+            return letter;
         } catch (ObjectStoreException e) {
             report("read", e);
-            isWhole = false;
+            return null;
         }
-        if (hasRestored) then.run();
-        return isWhole;
     }
 
     private boolean write(Item item, byte[] letter) {

@@ -94,12 +94,12 @@ final class Outcomes {
     void start(long height) {
         unread = new Place(height, 0);
         mark = spool.mark();
-        if (mark != null) {
-            var replaced = new Place(lineage.firstReplacedSince(mark.restarts()), 0);
-            firstOwed = earlier(new Place(mark.height(), mark.index()), replaced);
+        // An index that has read a part of the feed has had a mark, so that is lost.
+        Spool.Mark owed = mark == null && height > 1 ? Spool.Mark.ALL_OWED : mark;
+        if (owed != null) {
+            var replaced = new Place(lineage.firstReplacedSince(owed.restarts()), 0);
+            firstOwed = earlier(new Place(owed.height(), owed.index()), replaced);
             if (firstOwed.isBefore(unread)) gaps.add(new Gap(firstOwed, unread));
-        } else if (height > 1) {
-            firstOwed = unread;
         }
         refill();
         loop.every(TICK, () -> {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.UnavailableException;
+import meridian.client.store.DiskFaults;
 import meridian.client.store.RocksLogs;
 import meridian.client.store.RocksOwner;
 import meridian.gateway.iso.Gist;
@@ -21,19 +23,29 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /// The [FateStore] in a gateway's data folder. Only gists are logged, since the feed cannot give them
 /// again. Otherwise RocksDB could replay a later position over entries that it has lost.
 final class RocksFates implements FateStore {
+    /// It is shorter than an id.
+    static final int GIST_KEY_BYTES = 2 * Long.BYTES - 1;
+
     private static final byte[] POSITION = {0};
+
+    /// A copy of the position while the index is checked. Release 5.0.0 moves only the position itself.
+    private static final byte[] CHECKED = {1};
+
     private static final long WRITE_BUFFER_BYTES = 4 << 20;
     private static final int FILTER_BITS_PER_KEY = 10;
 
@@ -53,14 +65,19 @@ final class RocksFates implements FateStore {
             .setMemtableWholeKeyFiltering(true)
             .setTableFormatConfig(
                     new BlockBasedTableConfig().setFilterPolicy(filter).setBlockCache(CACHE))
+            // No gist depends on another.
+            .setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords)
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
     private final Path folder;
+    private final GistSalvage salvage;
     private @Nullable RocksDB db;
-    /// Once it is set, every use fails. Its reader is far into the feed, and would take the emptied index for whole.
-    private @Nullable RocksDBException damage;
+    private boolean isChecked;
+
+    /// Once it is set, every use fails. Its reader is ahead of what the next opening will find.
+    private @Nullable String failure;
 
     private interface Access<T> {
         T on(RocksDB db) throws RocksDBException;
@@ -69,6 +86,7 @@ final class RocksFates implements FateStore {
     /// It opens at its first use.
     RocksFates(Path folder) {
         this.folder = folder;
+        salvage = new GistSalvage(folder, options);
     }
 
     @Override
@@ -90,12 +108,12 @@ final class RocksFates implements FateStore {
                             keyOf(each.getKey()),
                             new Writer().list(each.getValue()).toBytes());
                 for (Named each : named) batch.put(keyOf(each), each.fate().encoded());
-                batch.put(
-                        POSITION,
-                        new Writer()
-                                .u64(position.height())
-                                .i64(position.restarts())
-                                .toBytes());
+                byte[] place = new Writer()
+                        .u64(position.height())
+                        .i64(position.restarts())
+                        .toBytes();
+                batch.put(POSITION, place);
+                if (isChecked) batch.put(CHECKED, place);
                 open.write(unlogged, batch);
                 return position;
             }
@@ -168,9 +186,8 @@ final class RocksFates implements FateStore {
         });
     }
 
-    /// It is shorter than an id.
     private static byte[] gistKeyOf(Ticket.Ref offer) {
-        return Arrays.copyOf(offer.encoded(), 2 * Long.BYTES - 1);
+        return Arrays.copyOf(offer.encoded(), GIST_KEY_BYTES);
     }
 
     @Override
@@ -187,7 +204,7 @@ final class RocksFates implements FateStore {
 
     private void rewind(RocksDB open, RocksIterator row, long height) throws RocksDBException {
         byte[] key = row.key();
-        // The position, the owner and gists have shorter keys.
+        // The positions, the owner and gists have shorter keys.
         if (key.length < 2 * Long.BYTES) return;
         List<Fate> all = Reader.decode(
                 row.value(),
@@ -199,9 +216,48 @@ final class RocksFates implements FateStore {
     }
 
     @Override
-    public void clear() {
+    public boolean isChecked() {
+        return access(_ -> isChecked);
+    }
+
+    @Override
+    public void markChecked() {
+        isChecked = access(open -> {
+            byte[] position = open.get(POSITION);
+            if (position != null) open.put(unlogged, CHECKED, position);
+            try (var waiting = new FlushOptions()) {
+                open.flush(waiting);
+            }
+            return true;
+        });
+    }
+
+    @Override
+    public @Nullable UUID scan(@Nullable UUID after, int most, Consumer<List<Fate>> each) {
+        Optional<UUID> last = access(open -> {
+            try (var once = new ReadOptions().setFillCache(false);
+                    RocksIterator rows = open.newIterator(once)) {
+                rows.seek(after == null ? POSITION : Arrays.copyOf(keyOf(after), 2 * Long.BYTES + 1));
+                for (int seen = 1; rows.isValid(); rows.next(), seen++) {
+                    if (rows.key().length != 2 * Long.BYTES) continue;
+                    each.accept(Reader.decode(rows.value(), in -> in.list(in.remaining(), Fate::read)));
+                    if (seen >= most) return Optional.of(Reader.decode(rows.key(), Ticket::readId));
+                }
+                rows.status();
+                return Optional.empty();
+            }
+        });
+        return last.orElse(null);
+    }
+
+    private void closeDatabase() {
         if (db != null) db.close();
         db = null;
+    }
+
+    @Override
+    public void clear() {
+        closeDatabase();
         try {
             RocksDB.destroyDB(folder.toString(), options);
         } catch (RocksDBException e) {
@@ -211,7 +267,7 @@ final class RocksFates implements FateStore {
 
     @Override
     public void close() {
-        if (db != null) db.close();
+        closeDatabase();
         unlogged.close();
         options.close();
         filter.close();
@@ -225,19 +281,36 @@ final class RocksFates implements FateStore {
     }
 
     private <T> T access(Access<T> access) {
-        if (damage == null) {
+        if (failure == null) {
             try {
-                if (db == null) {
-                    db = RocksDB.open(options, RocksLogs.checked(folder));
-                    RocksOwner.require(db, folder);
-                }
-                return access.on(db);
-            } catch (RocksDBException e) {
-                damage = e;
-                clear();
+                return access.on(db == null ? open() : db);
+            } catch (RocksDBException | IOException e) {
+                closeDatabase();
+                failure = "is tried again: " + e.getMessage();
+                if (e instanceof RocksDBException rocks && DiskFaults.isDamage(rocks)) beginAnew(rocks);
             }
         }
-        throw new UnavailableException("the index of credits failed, and is begun anew: " + damage.getMessage());
+        throw new UnavailableException("the index of credits failed, and " + failure);
+    }
+
+    private RocksDB open() throws RocksDBException, IOException {
+        salvage.holdTables();
+        RocksDB opened = RocksDB.open(options, RocksLogs.checked(folder));
+        db = opened;
+        RocksOwner.require(opened, folder);
+        salvage.bringInto(opened);
+        isChecked = Arrays.equals(opened.get(POSITION), opened.get(CHECKED));
+        return opened;
+    }
+
+    private void beginAnew(RocksDBException damage) {
+        try {
+            salvage.setAside();
+            clear();
+            failure = "is begun anew: " + damage.getMessage();
+        } catch (IOException e) {
+            failure += ", and then " + e;
+        }
     }
 
     private static byte[] keyOf(UUID id) {

@@ -27,7 +27,21 @@ public interface Spool {
     }
 
     /// The place in the feed below which the bank's system has acknowledged every credit.
-    record Mark(long height, int index, int restarts) {}
+    record Mark(long height, int index, int restarts) {
+        static final Mark ALL_OWED = new Mark(1, 0, 0);
+    }
+
+    /// What other processes call the disk of a spool.
+    @FunctionalInterface
+    interface Disk {
+        /// See [Spool#disk].
+        long name();
+
+        /// See [Spool#mayBeOn].
+        default boolean mayBe(long named) {
+            return named != UNNAMED && named == name();
+        }
+    }
 
     /// The oldest comes first. A failure is thrown, so that the life ends and the next one tries again.
     List<Item> items(Side side);
@@ -41,8 +55,11 @@ public interface Spool {
     /// Null if it cannot be read just now, and empty if it is gone.
     byte @Nullable [] read(Item item);
 
-    /// It follows any [#put] or [#shelve] of that item. A crash may undo it.
+    /// Ends a message, in the backup store too. It follows any [#put] or [#shelve] of that item. A crash may undo it.
     void remove(Item item);
+
+    /// Gives up a file that is damaged. A copy in the backup store stays, and comes back from there.
+    void discard(Item item);
 
     /// Whether a gateway of that bank runs in this process, so that its copy may be on this same disk.
     boolean isSharedWith(int bank);
@@ -51,10 +68,13 @@ public interface Spool {
     /// other process will do.
     long disk();
 
-    /// For the operator's metrics.
-    void countRunOut(Side side);
+    /// Whether the disk to which another process gives this name may be its own.
+    boolean mayBeOn(long disk);
 
-    /// Null if none can be read.
+    /// Leaves a message that has run out to the operator, and counts it. A [#remove] does not reach it there.
+    void setAside(Item item);
+
+    /// Null if there is none, and [Mark#ALL_OWED] if it is damaged. A passing failure is thrown, as by [#items].
     @Nullable
     Mark mark();
 

@@ -2,10 +2,11 @@ package meridian.gateway.exchange;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -49,14 +50,36 @@ class InboxMarkTest {
     @Test
     void aDamagedMarkIsNeverBelieved(@TempDir Path data) throws IOException {
         assertTrue(spoolIn(data).putMark(new Spool.Mark(70, 3, 1)).join());
+        assertTrue(spoolIn(data).putMark(new Spool.Mark(80, 0, 1)).join());
         byte[] sound = Files.readAllBytes(data.resolve("mark"));
         for (int at = 0; at < sound.length; at += 5) {
             byte[] flipped = sound.clone();
             flipped[at] ^= 1;
             for (byte[] damaged : List.of(flipped, Arrays.copyOf(sound, at))) {
                 Files.write(data.resolve("mark"), damaged);
-                assertNull(spoolIn(data).mark());
+                Files.write(data.resolve("copy-of-mark"), sound);
+                assertEquals(new Spool.Mark(80, 0, 1), spoolIn(data).mark());
+                Files.write(data.resolve("copy-of-mark"), damaged);
+                assertEquals(new Spool.Mark(1, 0, 0), spoolIn(data).mark());
             }
         }
+    }
+
+    @Test
+    void aMarkThatCannotBeOpenedJustNowIsNotTakenForNone(@TempDir Path data) throws IOException {
+        Files.createSymbolicLink(data.resolve("mark"), data.resolve("mark"));
+        assertThrows(UncheckedIOException.class, spoolIn(data)::mark);
+    }
+
+    @Test
+    void anUpgradeOwesAllIfTheFormerIndexIsDamaged(@TempDir Path data) throws IOException {
+        Path former = data.resolve("former");
+        try (var index = new RocksFates(former)) {
+            index.write(Map.of(), List.of(), new FateStore.Position(70, 2));
+        }
+        Files.writeString(former.resolve("CURRENT"), "damaged");
+        ExchangeHost.retire(former, spoolIn(data));
+
+        assertEquals(new Spool.Mark(1, 0, 0), spoolIn(data).mark());
     }
 }

@@ -19,12 +19,16 @@ import org.junit.jupiter.api.io.TempDir;
 /// Two of four members are on the gateway's disk, so the third decides.
 class OwnDiskTest {
     private static final Hash LEDGER = new Hash(1, 2, 3, 4);
+    private static final List<String> MEMBERS = List.of("a", "b", "c", "d");
 
     @TempDir
     Path sandbox;
 
     @BeforeEach
     void placeTwoMembers() throws IOException {
+        SandboxFile.write(
+                sandbox,
+                MEMBERS.stream().map(name -> Path.of(name, "settings.json")).toList());
         Files.createDirectory(blocksOf("a", LEDGER));
         Files.createDirectory(blocksOf("b", LEDGER));
     }
@@ -45,15 +49,28 @@ class OwnDiskTest {
     }
 
     @Test
-    void soItDoesIfTheMembersAreInTheFolderOfABankBesideItsOwn() throws IOException {
-        Path data =
-                Files.createDirectories(sandbox.resolve("Birch/c/data/blocks")).resolveSibling("ledger-" + LEDGER);
-        Files.createFile(data);
-        Path own = Files.createDirectories(sandbox.resolve("Alder/gateway/data/Alder"));
-        Files.createFile(sandbox.resolve("Alder/genesis.json"));
+    void norDoesAFolderThatAMemberHasLeftBehind() throws IOException {
+        Files.createDirectory(blocksOf("c", LEDGER));
+        setData("c", "elsewhere");
+        assertFalse(diskOf("gateway").holdsLedger());
+    }
 
-        assertTrue(new OwnDisk(own, sandbox.resolve("Alder/payment.key"), LEDGER, () -> List.of("a", "b", "c", "d"))
-                .holdsLedger());
+    @Test
+    void noFoldersMakeASandboxWithoutASoundSetting() throws IOException {
+        Files.createDirectory(blocksOf("c", LEDGER));
+        Files.writeString(sandbox.resolve(SandboxFile.NAME), "{");
+        assertFalse(diskOf("gateway").holdsLedger());
+        Files.delete(sandbox.resolve(SandboxFile.NAME));
+        assertFalse(diskOf("gateway").holdsLedger());
+    }
+
+    @Test
+    void oneSettingCanCoverTheFoldersOfSeveralBanks() throws IOException {
+        Files.createDirectory(blocksOf("c", LEDGER));
+        Path own = Files.createDirectories(sandbox.resolve("Alder/gateway/data/Alder"));
+        Path key = sandbox.resolve("Alder/banks/Alder/payment.key");
+
+        assertTrue(new OwnDisk(own, key, LEDGER, () -> MEMBERS).holdsLedger());
     }
 
     @Test
@@ -61,16 +78,33 @@ class OwnDiskTest {
     void twoProcessesOnOneDiskGiveItOneName() throws IOException {
         assertNotEquals(Spool.UNNAMED, diskOf("gateway").name());
         assertEquals(diskOf("gateway").name(), diskOf("spare").name());
+        assertTrue(diskOf("gateway").mayBe(diskOf("spare").name()));
+        assertFalse(diskOf("gateway").mayBe(diskOf("spare").name() + 1));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aProcessOnATmpfsIsNoSecondDiskForEither() throws IOException {
+        var inMemory = new OwnDisk(Path.of("/dev/shm"), Path.of("/payment.key"), LEDGER, () -> MEMBERS);
+        assertTrue(diskOf("gateway").mayBe(inMemory.name()));
+        assertTrue(inMemory.mayBe(diskOf("gateway").name()));
     }
 
     private Path blocksOf(String member, Hash ledger) throws IOException {
         Path data = Files.createDirectories(sandbox.resolve(member + "/data"));
         Files.createFile(data.resolve("ledger-" + ledger));
+        setData(member, "data");
         return data.resolve("blocks");
+    }
+
+    private void setData(String member, String folder) throws IOException {
+        Files.writeString(
+                sandbox.resolve(member, "settings.json"),
+                "{\"name\":\"%s\",\"data\":\"%s\"}".formatted(member, folder));
     }
 
     private OwnDisk diskOf(String process) throws IOException {
         Path data = Files.createDirectories(sandbox.resolve(process + "/data/B01"));
-        return new OwnDisk(data, Path.of("/payment.key"), LEDGER, () -> List.of("a", "b", "c", "d"));
+        return new OwnDisk(data, sandbox.resolve("banks/B01/payment.key"), LEDGER, () -> MEMBERS);
     }
 }

@@ -8,12 +8,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.FateStore;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Gist;
+import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
 
 /// A gateway's index of credits. It outlives every other process, since a real one may be lost with any.
 final class SimFates implements FateStore {
@@ -22,6 +27,7 @@ final class SimFates implements FateStore {
     private final Map<Ticket.Ref, Gist> gists = new HashMap<>();
     private Position position = Position.START;
     private int processes;
+    private boolean isChecked = true;
     long lookUps;
     boolean isFailing;
 
@@ -84,6 +90,47 @@ final class SimFates implements FateStore {
                 all.stream().filter(fate -> fate.height() < next.height()).toList());
         byName.removeIf(each -> each.fate().height() >= next.height());
         position = next;
+    }
+
+    /// As release 5.0.0 could: it keeps the rejection of another offer in the place of this id's credits. The
+    /// next process finds it so.
+    void forgetCreditsOf(UUID id) {
+        var reused = Verdict.rejected("AM05", Reasons.ID_REUSED);
+        var other = new Ticket.Ref(1, 1);
+        byId.put(
+                id,
+                fatesOf(id).stream()
+                        .map(paid -> new Fate(
+                                paid.payer(),
+                                id,
+                                other,
+                                1,
+                                reused,
+                                null,
+                                0,
+                                true,
+                                paid.height(),
+                                paid.index(),
+                                Reference.NONE))
+                        .toList());
+        isChecked = false;
+        processes = 1;
+    }
+
+    @Override
+    public boolean isChecked() {
+        return isChecked;
+    }
+
+    @Override
+    public void markChecked() {
+        isChecked = true;
+    }
+
+    @Override
+    public @Nullable UUID scan(@Nullable UUID after, int rows, Consumer<List<Fate>> each) {
+        byId.values().forEach(each);
+        return null;
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.gateway.exchange.Spool;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ public final class SimSpool implements Spool {
         fates.isFailing = fails;
     }
 
+    /// See [SimFates#forgetCreditsOf].
+    public void forgetCreditsOf(UUID id) {
+        fates.forgetCreditsOf(id);
+    }
+
     /// How often the index of credits has been asked for an id.
     public long lookUps() {
         return fates.lookUps;
@@ -59,6 +65,11 @@ public final class SimSpool implements Spool {
         return disk;
     }
 
+    @Override
+    public boolean mayBeOn(long named) {
+        return named != UNNAMED && named == disk;
+    }
+
     public void shareWith(int bank) {
         neighbour = bank;
     }
@@ -69,7 +80,7 @@ public final class SimSpool implements Spool {
     }
 
     @Override
-    public void countRunOut(Side side) {
+    public void setAside(Item item) {
         runOut++;
     }
 
@@ -109,5 +120,10 @@ public final class SimSpool implements Spool {
     @Override
     public void remove(Item item) {
         letters.remove(item);
+    }
+
+    @Override
+    public void discard(Item item) {
+        remove(item);
     }
 }

@@ -4,16 +4,18 @@ import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.nio.file.Files;
 import java.util.UUID;
+import meridian.gateway.exchange.SandboxFile;
 import org.junit.jupiter.api.Test;
 
-/// One process with no spare serves both banks. It reaches the nodes on loopback, as through a tunnel, and their
-/// folders are not beside its own.
+/// One process with no spare serves both banks. The nodes are on loopback and their folders lie
+/// beside its own, but no setting calls that a sandbox.
 class LoneDiskApiTest extends FollowUpsOverHttp {
     @Test
     void theBackupFolderOnItsOwnDiskMakesNoMessageFinal() throws Exception {
         ledger.stop(GATEWAY);
-        ledger.editGateway(settings -> settings.put("data", "apart/data"));
+        Files.delete(directory.resolveSibling(SandboxFile.NAME));
         ledger.start(GATEWAY);
         UUID id = randomUUID();
         String transfer = pacs009(id, "B03-1");

@@ -27,6 +27,7 @@ import meridian.gateway.GatewayProcess;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
+import meridian.gateway.exchange.SandboxFile;
 import meridian.node.NodeProcess;
 import meridian.node.NodeSettings;
 import meridian.node.Ports;
@@ -104,6 +105,7 @@ final class SmallLedger implements AutoCloseable {
         Files.write(dir.resolve("genesis.json"), genesis.toJson());
         Files.write(dir.resolve("opening"), opening.toBytes());
         writeGateway();
+        SandboxFile.write(dir, NODES.stream().map(this::settingsOf).toList());
         for (String node : NODES) start(node);
         start(GATEWAY);
         awaitServing(GATEWAY);

@@ -103,13 +103,42 @@ class MessageLifeTest {
         assertEquals(List.of("camt.056"), banks.take(payee));
     }
 
+    /// The gateways' clocks step while they run, as with a bad source of time that all share.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesAStepOfLedgerTime(boolean stepsAtGatewaysToo) {
+        banks.systems.resume(payee);
+        assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
+        passDaysAtTheNodes(8);
+        if (stepsAtGatewaysToo) List.of(payer, payee).forEach(each -> each.setClockError(ofDays(8)));
+        consortium.runFor(ofMinutes(7));
+
+        assertEquals(List.of(1, 1), List.of(payer.spool().size(), payee.spool().size()));
+    }
+
+    private void passDaysAtTheNodes(int days) {
+        long targetMs = payer.core().agents().timeMillis() + ofDays(1).toMillis();
+        for (SimNode node : consortium.nodes()) {
+            node.kill();
+            node.setClockError(ofDays(days));
+        }
+        consortium.nodes().forEach(SimNode::start);
+        consortium.runFor(ofSeconds(15));
+        assertTrue(payer.core().agents().timeMillis() > targetMs);
+    }
+
     @Test
-    void aMessageRunsOutAtBothBanksAfterSevenDaysOfLedgerTime() {
+    void aMessageRunsOutAtBothBanksOnceLedgerTimeAndTheirOwnSaySevenDays() {
         banks.systems.resume(payee);
         assertEquals(Reach.IN_INBOX, banks.recall(PAYEE));
         for (int days : List.of(6, 8)) {
-            consortium.nodes().forEach(node -> node.setClockError(ofDays(days)));
-            consortium.runFor(ofSeconds(15));
+            passDaysAtTheNodes(days);
+            for (SimGateway each : List.of(payer, payee)) {
+                each.setClockError(ofDays(days));
+                banks.restart(each);
+                assertEquals(1, each.spool().size());
+            }
+            consortium.runFor(ofMinutes(7));
             for (SimGateway each : List.of(payer, payee))
                 assertEquals(
                         days == 6 ? List.of(1, 0) : List.of(0, 1),
