@@ -26,7 +26,7 @@ public final class SandboxFile {
 
     private SandboxFile() {}
 
-    /// @param nodes their settings files, from that folder
+    /// Lists these settings files, whose paths start from that folder.
     public static void write(Path folder, List<Path> nodes) throws IOException {
         var json = Json.object().put("format", FORMAT);
         nodes.stream().map(Path::toString).forEach(json.putArray("nodes")::add);
