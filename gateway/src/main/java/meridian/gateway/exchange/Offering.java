@@ -67,7 +67,7 @@ record Offering(
                 .orElse(0);
         Duration longest = request.release == null
                 ? timeout
-                : Collections.max(List.of(timeout, LAST_WORD.plusMillis(Math.max(0, lastMs - loop.wallMillis()))));
+                : Collections.max(List.of(timeout, LAST_WORD.plusMillis(Math.max(0, offers.leftMs(lastMs)))));
         Patience.Timeout callers = patience.of(timeout);
         return settler.askAndSettle(instructions, request, await, longest, callers.over())
                 .whenComplete((_, _) -> {
@@ -155,11 +155,7 @@ record Offering(
             if (joined != null) return joined;
             if (release == null) return Offers.nothing(Obstacle.TOO_MANY_OFFERS);
             if (!isShownFirst) {
-                post.wake(
-                        terms.payee(),
-                        loop.wallMillis()
-                                + draft.deadlineMs()
-                                - gateway.agents().timeMillis());
+                post.wake(terms.payee(), loop.wallMillis() + offers.leftMs(draft.deadlineMs()));
                 if (!courier.hasRoomForPaid(terms.payee())) return Offers.nothing(Obstacle.TOO_MANY_MESSAGES);
             }
             return offers.make(terms, draft, offer);

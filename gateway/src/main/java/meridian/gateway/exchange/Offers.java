@@ -46,6 +46,11 @@ final class Offers {
     /// It outlasts a few repeats and a new writer's wait.
     private static final long PROLONGED_MS = 10_000;
 
+    /// Ledger time that is this far behind the gateway's clock may be wrong, and not just late.
+    private static final long BEHIND_MS = 60_000;
+
+    private static final int MOST_ASKED_ABOUT = 20_000;
+
     /// A verdict, or why there is none.
     sealed interface Heard {
         record Said(SignedVerdict verdict, long deadlineMs) implements Heard {}
@@ -73,13 +78,15 @@ final class Offers {
             List<CompletableFuture<Heard>> waiting) {}
 
     private static final Comparator<Open> BY_END =
-            Comparator.comparingLong(Open::deadlineMs).thenComparingLong(Open::number);
+            Comparator.comparingLong(Open::endNanos).thenComparingLong(Open::number);
 
     /// @param lastMs when half of its time is over. It is then refused, which unlike a rejection leaves its id free
     private record Unsent(Bytes letter, long lastMs) {}
 
     /// A payee's system and its gateway each have their own pace.
     private record Answerer(int bank, boolean isSystem) {}
+
+    private record Asked(Ticket.Ref ref, long deadlineMs) {}
 
     private static final class Lane {
         final PayeePace pace = new PayeePace();
@@ -98,6 +105,7 @@ final class Offers {
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
     private final SequencedMap<Ticket.Ref, Long> sentNanos = new LinkedHashMap<>();
     private final Map<Answerer, Lane> lanes = new LinkedHashMap<>();
+    private final SequencedMap<Asked, Long> abandonedFromMs = new LinkedHashMap<>();
     private long opened;
 
     Offers(Gateway gateway, Loop loop, Post post) {
@@ -131,12 +139,18 @@ final class Offers {
         if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
         if (isSuspended(terms.payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
         Lane lane = laneOf(terms, draft);
-        long lifeMs = deadlineMs - nowMs();
+        long lifeMs = leftMs(deadlineMs);
         if (post.isBehind(terms.payee)
                 || (lane.isSwamped && lane.unsent.size() >= lane.pace.window(lifeMs, runningMs())))
             return nothing(Obstacle.TOO_MANY_OFFERS);
         var heard = new CompletableFuture<Heard>();
-        Open made = add(terms, draft, null, deadlineMs, new ArrayList<>(List.of(heard)));
+        Open made = add(
+                terms,
+                draft,
+                null,
+                deadlineMs,
+                loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifeMs),
+                new ArrayList<>(List.of(heard)));
         lane.unsent.put(made, new Unsent(new Bytes(offer), runningMs() + lifeMs / 2));
         advance(lane);
         return heard;
@@ -147,7 +161,7 @@ final class Offers {
             Open next = lane.unsent.firstKey();
             Unsent unsent = lane.unsent.firstEntry().getValue();
             boolean isLate = runningMs() > unsent.lastMs;
-            if (!isLate && !lane.pace.admits(next.deadlineMs - nowMs(), runningMs())) return;
+            if (!isLate && !lane.pace.admits(leftMs(next), runningMs())) return;
             Letter letter = isLate ? null : post.ask(next.terms.payee, unsent.letter.array());
             if (letter == null) {
                 lane.isSwamped = true;
@@ -165,15 +179,16 @@ final class Offers {
     void prolong(int from, Ticket.Ref ref) {
         Open offer = open.get(ref);
         if (offer == null || offer.terms.payee != from || offer.letter == null) return;
-        if (offer.deadlineMs - nowMs() > PROLONGED_MS * 3 / 4) return;
-        long deadlineMs = Math.min(offer.draft.latestMs, nowMs() + PROLONGED_MS);
+        if (leftMs(offer) > PROLONGED_MS * 3 / 4) return;
+        long deadlineMs = Math.min(offer.draft.latestMs, offer.deadlineMs + PROLONGED_MS - leftMs(offer));
         Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.draft.letterFor.apply(deadlineMs)) : null;
         if (letter != null) replace(offer, letter, deadlineMs);
     }
 
     private void replace(Open offer, Letter letter, long deadlineMs) {
         remove(offer);
-        var _ = add(offer.terms, offer.draft, letter, deadlineMs, offer.waiting);
+        long endNanos = offer.endNanos + TimeUnit.MILLISECONDS.toNanos(deadlineMs - offer.deadlineMs);
+        var _ = add(offer.terms, offer.draft, letter, deadlineMs, endNanos, offer.waiting);
         sentNanos.put(offer.terms.ref, loop.nanoTime());
     }
 
@@ -182,15 +197,9 @@ final class Offers {
             Draft draft,
             @Nullable Letter letter,
             long deadlineMs,
+            long endNanos,
             List<CompletableFuture<Heard>> waiting) {
-        var made = new Open(
-                terms,
-                draft,
-                letter,
-                deadlineMs,
-                loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(deadlineMs - nowMs()),
-                opened++,
-                waiting);
+        var made = new Open(terms, draft, letter, deadlineMs, endNanos, opened++, waiting);
         open.put(terms.ref, made);
         byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
         byEnd.add(made);
@@ -219,7 +228,13 @@ final class Offers {
 
     /// Whether no gateway can be taken to look after it any more.
     boolean isAbandoned(Ticket ticket) {
-        return !open.containsKey(ticket.ref()) && ticket.deadlineMs() + GRACE_MS <= nowMs();
+        if (open.containsKey(ticket.ref())) return false;
+        long leftMs = leftMs(ticket.deadlineMs()) + GRACE_MS;
+        if (leftMs <= 0) return true;
+        // Ledger time may stand still, so what is left at the first question also runs out by the monotonic clock.
+        if (abandonedFromMs.size() >= MOST_ASKED_ABOUT) abandonedFromMs.pollFirstEntry();
+        return abandonedFromMs.computeIfAbsent(new Asked(ticket.ref(), ticket.deadlineMs()), _ -> runningMs() + leftMs)
+                <= runningMs();
     }
 
     void tick() {
@@ -235,6 +250,19 @@ final class Offers {
     /// Ledger time may stand still, and giving up is always safe.
     private boolean isOver(Open offer) {
         return offer.deadlineMs <= nowMs() || offer.endNanos - loop.nanoTime() <= 0;
+    }
+
+    private long leftMs(Open offer) {
+        return Math.min(offer.deadlineMs - nowMs(), TimeUnit.NANOSECONDS.toMillis(offer.endNanos - loop.nanoTime()));
+    }
+
+    /// The real time until a deadline. One that is still ahead of a clock far beyond the ledger's was set by that
+    /// clock.
+    /// Any thread may call it.
+    long leftMs(long deadlineMs) {
+        long ownMs = loop.wallMillis();
+        long ledgerMs = nowMs();
+        return deadlineMs - (deadlineMs > ownMs && ownMs - ledgerMs > BEHIND_MS ? ownMs : ledgerMs);
     }
 
     /// Deadlines go by the ledger's clock, so this gateway's own only fills in between two proofs of that.

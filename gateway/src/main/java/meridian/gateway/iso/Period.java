@@ -18,13 +18,22 @@ import meridian.protocol.operation.Operation;
 ///
 /// @param unclearFromMs from when it is in doubt, since one of its times has no date or no offset from UTC, or is no
 ///     time at all
-public record Period(long fromMs, long untilMs, long unclearFromMs) {
+/// @param isFromItsDate whether it begins with its settlement date, and not at a time of its own
+public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFromItsDate) {
     private static final String EARLIEST_OFFSET = "+14:00";
     private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
     private static final Pattern BEYOND_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
     private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-]|$)");
     private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MAX_VALUE);
     private static final Period UNCLEAR = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MIN_VALUE);
+
+    public Period(long fromMs, long untilMs, long unclearFromMs) {
+        this(fromMs, untilMs, unclearFromMs, false);
+    }
+
+    static Period from(long fromMs) {
+        return new Period(fromMs, ANY.untilMs, ANY.unclearFromMs);
+    }
 
     /// @param date the settlement date, or empty
     /// @param created when the message was made, or empty
@@ -37,7 +46,7 @@ public record Period(long fromMs, long untilMs, long unclearFromMs) {
                 if (!limit.isEmpty()) untilMs = Math.min(untilMs, Math.max(0, millis(limit)));
             }
             if (!from.isEmpty()) return new Period(millis(from), untilMs, Long.MAX_VALUE);
-            if (!date.isEmpty()) return new Period(beginningOf(date, created), untilMs, Long.MAX_VALUE);
+            if (!date.isEmpty()) return new Period(beginningOf(date, created), untilMs, Long.MAX_VALUE, true);
             return untilMs == ANY.untilMs ? ANY : new Period(ANY.fromMs, untilMs, Long.MAX_VALUE);
         } catch (DateTimeException | ArithmeticException _) {
             return UNCLEAR;
@@ -48,16 +57,25 @@ public record Period(long fromMs, long untilMs, long unclearFromMs) {
     ///
     /// @param expiry a date and time, or empty
     Period expiringAt(String expiry) {
-        return expiringAfter(expiry, 0);
+        return expiring(expiry, Long.MIN_VALUE, 0);
     }
 
-    /// The same for an expiry that long after `start`.
+    /// The same for an expiry that long after `start`, or after this period's beginning if that is later.
     Period expiringAfter(String start, long limitMs) {
+        return expiring(start, fromMs, limitMs);
+    }
+
+    private Period expiring(String start, long notBeforeMs, long limitMs) {
         if (start.isEmpty()) return this;
         try {
             boolean hasOffset = offsetIn(start).isPresent();
-            long at = Math.max(0, Math.addExact(millis(hasOffset ? start : start + EARLIEST_OFFSET), limitMs));
-            return new Period(fromMs, Math.min(untilMs, at), hasOffset ? unclearFromMs : Math.min(unclearFromMs, at));
+            long startMs = Math.max(notBeforeMs, millis(hasOffset ? start : start + EARLIEST_OFFSET));
+            long at = Math.max(0, Math.addExact(startMs, limitMs));
+            return new Period(
+                    fromMs,
+                    Math.min(untilMs, at),
+                    hasOffset ? unclearFromMs : Math.min(unclearFromMs, at),
+                    isFromItsDate);
         } catch (DateTimeException | ArithmeticException _) {
             return UNCLEAR;
         }

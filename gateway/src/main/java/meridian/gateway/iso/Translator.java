@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// Puts transactions into one ledger's terms.
 ///
 /// @param instantLimit see [Route#limit]
-/// @param nowMs decides whether a transaction is due
+/// @param nowMs this gateway's clock: see [Timetable]
 /// @param byBank null for a transaction that is paid unasked
 public record Translator(
         Directory directory,
@@ -106,16 +105,9 @@ public record Translator(
                         payerBank >= 0 ? payerBank : listedBank,
                         routerOn.apply(transaction.identity().day()),
                         byBank);
-        Period period = route.limit(transaction.period(), instantLimit);
-        if (byBank != null) {
-            OptionalLong startMs = byBank.startOf(transaction.identity(), nowMs);
-            period = new Period(
-                    period.fromMs(),
-                    Math.min(period.untilMs(), startMs.orElse(nowMs) + instantLimit.toMillis()),
-                    startMs.isPresent() ? period.unclearFromMs() : Long.MIN_VALUE);
-        }
+        Timetable.Slot slot = timetable().of(transaction);
         long amount = amountOf(transaction, payers.genesis());
-        Obstacle obstacle = obstacleIn(message, transaction, period, amount, routed.obstacle());
+        Obstacle obstacle = obstacleIn(message, transaction, slot, amount, routed.obstacle());
         var instruction = new Instruction(
                 transaction.identity(),
                 twins,
@@ -125,7 +117,7 @@ public record Translator(
                 routed.from(),
                 routed.to(),
                 amount,
-                period.untilMs(),
+                slot.deadlineMs(),
                 obstacle,
                 routed.payeeBank());
         int formerBank = debtorsBank >= 0
@@ -147,16 +139,25 @@ public record Translator(
     /// What stops a transaction, whatever its accounts are.
     @Nullable
     Obstacle obstacleIn(Message message, Transaction transaction) {
-        return obstacleIn(message, transaction, transaction.period(), amountOf(transaction, payers.genesis()), null);
+        return obstacleIn(
+                message,
+                transaction,
+                timetable().asWritten(transaction),
+                amountOf(transaction, payers.genesis()),
+                null);
     }
 
     private @Nullable Obstacle obstacleIn(
-            Message message, Transaction transaction, Period period, long amount, @Nullable Obstacle inRoute) {
-        Obstacle inFields = obstacleInFields(transaction, period, amount);
+            Message message, Transaction transaction, Timetable.Slot slot, long amount, @Nullable Obstacle inRoute) {
+        Obstacle inFields = obstacleInFields(transaction, slot, amount);
         if (inFields != null) return inFields;
         if (!message.totalsAgree()) return Obstacle.CONTROL_SUM_MISMATCH;
         if (inRoute != null) return inRoute;
-        return period.fromMs() > nowMs ? Obstacle.NOT_YET_DUE : null;
+        return slot.isDue() ? null : Obstacle.NOT_YET_DUE;
+    }
+
+    private Timetable timetable() {
+        return new Timetable(payers, instantLimit, nowMs, byBank);
     }
 
     /// Where earlier releases paid. They passed over `InstgAgt`, and a BIC that is not listed.
@@ -167,14 +168,14 @@ public record Translator(
         return router.bankOf(new Agent("", debtor.system(), debtor.memberId(), debtor.otherScheme(), debtor.otherId()));
     }
 
-    private @Nullable Obstacle obstacleInFields(Transaction transaction, Period period, long amount) {
+    private @Nullable Obstacle obstacleInFields(Transaction transaction, Timetable.Slot slot, long amount) {
         if (!isInCurrency(transaction)) return Obstacle.WRONG_CURRENCY;
         if (transaction.amount().signum() == 0) return Obstacle.ZERO_AMOUNT;
         if (amount == 0) return Obstacle.INVALID_AMOUNT;
         if (transaction.debtor().account().isEmpty()) return Obstacle.NO_PAYER_ACCOUNT;
         if (transaction.creditor().account().isEmpty()) return Obstacle.NO_PAYEE_ACCOUNT;
         if (transaction.route().settlesElsewhere()) return Obstacle.SETTLED_ELSEWHERE;
-        return nowMs < period.unclearFromMs() ? null : Obstacle.UNCLEAR_SETTLEMENT_TIME;
+        return slot.isClear() ? null : Obstacle.UNCLEAR_SETTLEMENT_TIME;
     }
 
     private boolean isInCurrency(Transaction transaction) {
