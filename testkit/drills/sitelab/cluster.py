@@ -10,6 +10,7 @@ from pathlib import Path
 
 from hostlab import network
 from hostlab.geography import SITE_NAMES, Geography
+from hostlab.host import MERIDIAN
 from hostlab.shell import run, wait_for
 from loaded_cluster import Deployment
 
@@ -64,7 +65,9 @@ class Sites:
 
     def spawn(self, label: str, host: str, *words: object) -> subprocess.Popen[bytes]:
         """Runs a command on a host. Its output goes to `LABEL.out`."""
-        command = [*network.inside(self._ports[host]), self._meridian, *words, "--dir", self.work / host]
+        # Through the SDK the gateways run inside bench, so that must be of the cluster's build.
+        meridian = MERIDIAN if words[0] == "bench" and self._options.via == "messages" else self._meridian
+        command = [*network.inside(self._ports[host]), meridian, *words, "--dir", self.work / host]
         with (self.work / f"{label}.out").open("w") as out, (self.work / f"{label}.err").open("w") as notes:
             self._commands.append(subprocess.Popen(list(map(str, command)), stdout=out, stderr=notes, start_new_session=True,
                                                    env=self._environment(host, words[0] == "bench")))

@@ -37,10 +37,14 @@ class Drill:
         say("Measuring")
         run.samples.append(Sample(sites.pids))
         end_s = self._options.seconds - LAST_SAMPLE_EARLY_S
-        if self._options.fault != "none":
+        if self._options.fault != "none" or self._options.kill_writer:
+            run.has_fault = True
             self._watch_until(self._options.at)
             run.samples.append(Sample(sites.pids))
-            self._strike()
+            if self._options.fault != "none":
+                self._strike()
+            if self._options.kill_writer:
+                self._kill_writer()
             if self._now_s() > end_s:
                 raise SystemExit("sites: the leader's turn came only after the load; give more --seconds")
         self._watch_until(end_s)
@@ -102,6 +106,15 @@ class Drill:
             sites.end(leader, signal.SIGKILL)
         self._run.struck = struck
         self._note(f"{' '.join(struck)} of site {SITE_NAMES[site]} {'dark' if is_dark else 'killed'}, with {leader} leading")
+
+    def _kill_writer(self) -> None:
+        """The first bank is the largest."""
+        writer = self._sites.deployment.gateways[0]
+        state = json.loads(self._sites.deployment.get(writer, "/v1/status") or "{}").get("state")
+        if state != "writing":
+            raise SystemExit(f"sites: {writer['name']} is no longer the writer of {writer['bank']}; its state is {state}")
+        self._sites.end(writer["name"], signal.SIGKILL)
+        self._note(f"{writer['name']} killed, the writer of {writer['bank']}")
 
     def _lie(self, liar: str) -> None:
         """It leaves the order as `meridian drill` does, whose start can outlast a turn on a busy machine."""

@@ -9,6 +9,7 @@ from .cpu import Sample
 SHOWN_BEFORE_S = 0.75
 SHOWN_AFTER_S = 2.5
 LEAST_CORES_SHOWN = 0.015
+TITLES = {"stages_ms": "stages, ms", "certificates": "certificates", "feeds": "feeds", "generator": "generator"}
 
 
 @dataclass
@@ -20,6 +21,7 @@ class Run:
     events: list[tuple[float, str]] = field(default_factory=list)
     committee: list[str] = field(default_factory=list)
     struck: list[str] = field(default_factory=list)
+    has_fault: bool = False
     swaps: int = 0
     check_s: float = 0
 
@@ -27,23 +29,22 @@ class Run:
 def lines(run: Run) -> list[str]:
     result = run.result
     return [*_processes(run), *_threads(run),
-            f"stages, ms: {_listed(result.get('stages_ms', {}))}",
-            f"certificates: {_listed(result.get('certificates', {}))}",
-            *([f"feeds: {_listed(result['feeds'])}"] if "feeds" in result else []),
+            *(f"{title}: {_listed(result[field])}" for field, title in TITLES.items() if field in result),
             *_timeline(run),
             f"view changes: {_listed(result.get('view_changes', {})) or 'none'}",
             _summary(run)]
 
 
-def misses(run: Run, limit_ms: int) -> list[str]:
-    """The limit is for transfers. A message has its scheme's, to which bench holds it."""
+def misses(run: Run, limit_ms: int, plain_limit_ms: int) -> list[str]:
+    """The second limit is for plain transfers beside messages. Bench itself fails if a message timed out."""
     result = run.result
     found = [f"bench: {result['error']}"] if result.get("error") else []
-    longest_ms = (result.get("plain", {}) if "timed_out" in result else result).get("max_ms", 0)
     if run.struck and not result.get("view_changes"):
         found.append("no view ended, so the fault missed the leader")
-    if run.struck and longest_ms > limit_ms:
-        found.append(f"a transfer waited {longest_ms} ms, and the limit is {limit_ms}")
+    if run.has_fault:
+        found += [f"a payment waited {waits['max_ms']} ms, and the limit is {limit}"
+                  for waits, limit in ((result, limit_ms), (result.get("plain"), plain_limit_ms))
+                  if waits and waits["max_ms"] > limit]
     return found
 
 
@@ -102,6 +103,20 @@ def _timeline(run: Run) -> list[str]:
     return found + [f"  at {at_s:.2f} s: {event}" for at_s, event in events]
 
 
+def _of_messages(result: dict[str, Any]) -> dict[str, object]:
+    gateways = result.get("gateways", {})
+    figures = {"worst": f"{result['worst_bank']}/{result['worst_bank_as']}".replace(" ", "_"), "timed_out": result["timed_out"],
+               "though_answered": result["timed_out_though_answered"], "resent": result["retried"],
+               "gateway_ms": gateways.get("cpu_ms_per_payment", "unknown"),
+               "largest_ms": gateways.get("largest_bank", {}).get("cpu_ms_per_payment", "unknown"),
+               "generator_late": result["generator"]["was_late"]}
+    if files := result.get("lines"):
+        figures |= {"lines_p50": files["p50_ms"], "lines_worst": files["worst_bank_p99_ms"],
+                    "lines_rate": round(files["certified_per_second"]), "lines_timed_out": files["timed_out"],
+                    "lines_unfinished": files["unfinished"]}
+    return figures
+
+
 def _summary(run: Run) -> str:
     result, first, last = run.result, run.samples[0], run.samples[-1]
     cores = last.cores_since(first)
@@ -112,7 +127,7 @@ def _summary(run: Run) -> str:
                "all_cores": f"{sum(cores.values()):.1f}",
                "stolen": f"{(last.stolen_s - first.stolen_s) / (last.at_s - first.at_s):.1f}", "check_s": round(run.check_s)}
     if "timed_out" in result:
-        figures["timed_out"] = result["timed_out"]
+        figures |= _of_messages(result)
     if plain := result.get("plain"):
         figures |= {"plain_p50": plain["p50_ms"], "plain_worst": plain["worst_bank_p99_ms"]}
     return " ".join(f"{name}={figure}" for name, figure in figures.items())

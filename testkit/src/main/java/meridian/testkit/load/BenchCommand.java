@@ -8,6 +8,7 @@ import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterOption;
 import meridian.server.process.OwnClasses;
+import meridian.testkit.load.message.MessageSummary;
 import meridian.testkit.load.report.Report;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
         description = {
             "Offer open-loop load, time each transfer from when it was due to its verified certificate, and check every"
                     + " outcome and balance against a model. Exits with 0 if none was wrong or unfinished.",
+            "A payment by message is timed until both banks have heard, less the time that the payee thought.",
             "With gateways on several hosts, run the same command on each. The first bank's host prints the result."
         })
 public final class BenchCommand implements Subcommand {
@@ -58,7 +60,8 @@ public final class BenchCommand implements Subcommand {
         } else if (report.has("banks")) {
             if (tables) Report.printTable(report.path("banks"), "bank", Terminal.out());
             if (tables) Report.printTable(report.path("timeline"), "at_s", Terminal.out());
-            Report.printSummary(report, Terminal.out());
+            if (options.via == BenchOptions.Via.MESSAGES) MessageSummary.print(report, Terminal.out());
+            else Report.printSummary(report, Terminal.out());
         }
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import meridian.cli.CommandFailure;
 import meridian.cli.layout.BankShares;
 import meridian.client.Await;
+import meridian.testkit.load.message.Habits;
 import meridian.testkit.load.traffic.RateSchedule;
 import meridian.testkit.load.traffic.RateSchedule.Step;
 import meridian.testkit.load.traffic.Shape;
@@ -15,7 +16,6 @@ import picocli.CommandLine.Option;
 public final class BenchOptions {
     private static final double MAX_SECONDS = 86_400;
     private static final int MAX_BATCH = 10_000;
-    private static final int MAX_MESSAGES = 1000;
     private static final int LULL_SECONDS = 5;
 
     enum Via {
@@ -37,9 +37,38 @@ public final class BenchOptions {
     @Option(
             names = "--via",
             paramLabel = "sdk|http|messages",
-            description = "With sdk (the default), this host's gateways run inside the benchmark until it ends."
-                    + " With messages, each transfer is a pacs.008 over HTTP, which the payee's bank accepts.")
+            description =
+                    "With sdk (the default), this host's gateways run inside the benchmark until it ends."
+                            + " With messages, each payment is a single pacs.008 over HTTP, which the payee's bank accepts or rejects.")
     Via via = Via.SDK;
+
+    @Option(
+            names = "--lines",
+            paramLabel = "R",
+            description = "With --via messages: lines of files a second on top, reported apart.")
+    double linesRate;
+
+    @Option(names = "--file-lines", paramLabel = "N", description = "With --lines: the lines of a file (default: 200).")
+    int fileLines = Habits.USUAL.fileLines();
+
+    @Option(
+            names = "--think-ms",
+            paramLabel = "MS",
+            description =
+                    "With --via messages: a payee usually thinks from a quarter to four times this (default: 20).")
+    double thinkMillis = Habits.USUAL.thinkMillis();
+
+    @Option(
+            names = "--slow-offers",
+            paramLabel = "SHARE",
+            description = "With --via messages: offers about which it thinks for 1 to 2 s (default: 0.01).")
+    double slowShare = Habits.USUAL.slowShare();
+
+    @Option(
+            names = "--rejections",
+            paramLabel = "SHARE",
+            description = "With --via messages: offers that it rejects (default: 0.02).")
+    double rejectShare = Habits.USUAL.rejectShare();
 
     @Option(
             names = "--plain",
@@ -52,7 +81,7 @@ public final class BenchOptions {
             description = "Unless --via sdk: this host sends every bank's load, and no other takes part.")
     boolean alone;
 
-    @Option(names = "--warmup", paramLabel = "S", description = "Seconds before measuring (default: 2 to 20, by rate).")
+    @Option(names = "--warmup", paramLabel = "S", description = "Seconds before measuring (default: 2 to 30, by rate).")
     @Nullable
     Double warmupSeconds;
 
@@ -153,7 +182,6 @@ public final class BenchOptions {
     BenchOptions plain() {
         BenchOptions plain = overHttp(plainRate, seconds, warmupSecondsAt(rate));
         plain.drainSeconds = drainSeconds;
-        plain.noRetry = noRetry;
         plain.stepMillis = stepMillis;
         plain.shares = shares;
         plain.skew = skew;
@@ -174,11 +202,18 @@ public final class BenchOptions {
         require(batch >= 1 && batch <= MAX_BATCH, "--batch is from 1 to " + MAX_BATCH);
         require(absentBank == null || (via == Via.SDK && replay == null), "--without needs --via sdk, and no --replay");
         require(!alone || via != Via.SDK, "--alone needs --via http or messages");
-        require(via != Via.MESSAGES || replay == null, "--via messages does not go with --replay");
+        boolean isOfTransfers =
+                replay != null || feeds || readRate > 0 || noRetry || batch != MAX_BATCH || await != Await.DEFAULT;
+        require(
+                via != Via.MESSAGES || !isOfTransfers,
+                "--via messages does not go with --replay, --feeds, --reads, --no-retry, --batch or --await");
+        require(linesRate >= 0, "--lines cannot be negative");
+        require(
+                via == Via.MESSAGES || (linesRate == 0 && habits().equals(Habits.USUAL)),
+                "--lines and the payees' options need --via messages");
         require(
                 plainRate == 0 || (plainRate > 0 && via == Via.MESSAGES && schedule.isEmpty() && stepFrom == null),
                 "--plain is above zero, and needs --via messages at a steady --rate");
-        if (via == Via.MESSAGES) batch = Math.min(batch, MAX_MESSAGES);
         require(!ownConnections || via == Via.SDK, "--own-connections needs --via sdk");
         require(feedMillis == 0 || (feeds && feedMillis > 0), "--feed-ms needs --feeds, and cannot be negative");
         require(lull().isEmpty() || replay == null, "--step-from does not go with --replay");
@@ -196,6 +231,10 @@ public final class BenchOptions {
         return stepFrom == null ? List.of() : List.of(new Step(stepFrom, LULL_SECONDS));
     }
 
+    Habits habits() {
+        return new Habits(fileLines, thinkMillis, slowShare, rejectShare);
+    }
+
     Shape shape() {
         return new Shape(shares, skew, declineShare, dominantBankShare, hotPayerShare, hotPayeeShare, tinyBankRate);
     }
@@ -203,6 +242,7 @@ public final class BenchOptions {
     /// Long enough for the JIT compilers of the nodes and of this process, which have more to do at a higher rate.
     double warmupSecondsAt(double meanRate) {
         if (warmupSeconds != null) return warmupSeconds;
+        if (via == Via.MESSAGES && meanRate + linesRate >= 500) return 30;
         if (meanRate < 1000) return replay == null ? 2 : 0;
         return meanRate < 10_000 ? 6 : meanRate < 200_000 ? 15 : 20;
     }

@@ -1,10 +1,10 @@
 package meridian.testkit.load;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -22,14 +22,15 @@ import meridian.testkit.load.check.Checker;
 import meridian.testkit.load.check.Findings;
 import meridian.testkit.load.check.NodeExports;
 import meridian.testkit.load.drive.Doors;
+import meridian.testkit.load.drive.HttpConnections;
 import meridian.testkit.load.drive.HttpDoors;
+import meridian.testkit.load.drive.Load;
 import meridian.testkit.load.drive.SdkDoors;
-import meridian.testkit.load.report.Figures;
+import meridian.testkit.load.message.MessageLoad;
 import meridian.testkit.load.report.Report;
 import meridian.testkit.load.traffic.AccountDirectory;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /// One run: note every balance, offer the load, and check all that came back.
@@ -82,51 +83,38 @@ public final class Benchmark {
         inBackground(before);
         var lastHeight = new AtomicLong();
         var after = new FutureTask<>(() -> exports.balances(lastHeight.get()));
-        HostLoads own;
-        Transcript transcript;
-        var wrongAtPayees = new ArrayList<String>();
+        Load own;
         try (var convener = new Convener(cluster, banks());
-                Doors doors = openDoors();
-                Doors plain = openPlainDoors()) {
-            Start start = start(before.get());
-            convener.start(workload.terms(), start);
-            own = loads(start, doors, plain);
+                Doors doors = openDoors()) {
+            own = load(convener.start(workload.terms(), start(before.get())), doors);
             scraper.begin(); // A process's first scrape is costly, and belongs in the warm-up.
             Runnable measuring = () -> {
                 scraper.begin();
                 onMeasuring.run();
             };
-            HostRun.Ending ending = height -> {
-                scraper.end();
+            own.drive(new Load.Stages(measuring, scraper::end, height -> {
                 lastHeight.set(convener.end(height));
                 Terminal.note("checking every outcome and balance");
                 inBackground(after);
                 return lastHeight.get();
-            };
-            Transcript here = own.drive(measuring, ending);
-            wrongAtPayees.addAll(doors.wrongAtPayees(own.main().traffic(), here.answers(), start.height()));
-            transcript = convener.collect(here, own.figures(), wrongAtPayees);
+            }));
+            convener.collect(own);
         }
-        Figures figures = own.main().figures();
-        report.setAll(Report.of(figures, transcript, spellings.banks()));
-        HostRun beside = own.plain();
-        if (beside != null) Report.addPlain(report, beside.figures(), spellings.banks());
+        var findings = new Findings();
+        List<String> failures = own.report(report, scraper.costs(), findings);
         scraper.breakdown().addTo(report);
-        long feedsBehind = Report.addFeeds(report, transcript.feeds(), figures.credits(), lastHeight.get());
-        long unfinished = own.figures().stream()
-                .mapToLong(each -> each.all().unfinished() + each.unfinishedInWarmup())
-                .sum();
-        Findings findings = check(exports, own.traffic(), transcript, before.get(), after.get());
-        wrongAtPayees.forEach(wrong -> findings.add(() -> wrong));
-        if (options.via == BenchOptions.Via.MESSAGES) report.put("timed_out", findings.timedOut());
+        // The stages are a transfer's, and a message has others too.
+        if (isByMessage()) report.remove("stages_ms");
+        findings.addAll(check(exports, own.traffic(), own.transcript(), before.get(), after.get()));
         Report.addFindings(report, findings);
         if (findings.count() > 0)
             throw new CommandFailure(
                     findings.count() + " wrong: " + findings.examples().getFirst());
-        if (unfinished > 0) throw new CommandFailure(unfinished + " transfers had no certified outcome in the end");
-        if (findings.timedOut() > 0)
-            throw new CommandFailure(findings.timedOut() + " messages were rejected because their limit passed");
-        if (feedsBehind > 0) throw new CommandFailure(feedsBehind + " banks had not read their feeds to the end");
+        if (!failures.isEmpty()) throw new CommandFailure(String.join("; ", failures));
+    }
+
+    private boolean isByMessage() {
+        return options.via == BenchOptions.Via.MESSAGES;
     }
 
     private AccountDirectory present(AccountDirectory all) throws IOException {
@@ -142,6 +130,7 @@ public final class Benchmark {
                 requireNonNullElse(options.seed, random.nextLong(1L << 48)),
                 random.nextLong(),
                 opening.height(),
+                0,
                 present(opening.accounts()));
         report.put("seed", start.seed());
         return start;
@@ -152,30 +141,31 @@ public final class Benchmark {
     }
 
     private void follow(Guest guest) throws IOException, InterruptedException, ExecutionException {
-        try (Doors doors = openDoors();
-                Doors plain = openPlainDoors()) {
-            Start start = guest.join(workload.terms());
-            HostLoads own = loads(start, doors, plain);
-            Transcript transcript = own.drive(onMeasuring, guest::end);
-            guest.handIn(
-                    transcript,
-                    own.figures(),
-                    doors.wrongAtPayees(own.main().traffic(), transcript.answers(), start.height()));
+        try (Doors doors = openDoors()) {
+            Load own = load(guest.join(workload.terms()), doors);
+            own.drive(new Load.Stages(onMeasuring, () -> {}, guest::end));
+            guest.handIn(own);
         }
     }
 
-    private HostLoads loads(Start start, Doors doors, @Nullable Doors plain) throws IOException {
-        var main = new HostRun(workload, start, doors.byBank());
-        if (plain == null) return new HostLoads(main, null);
-        var apart = new Start(start.seed() + 1, ~start.idSalt(), start.height(), start.accounts());
-        return new HostLoads(main, new HostRun(new Workload(options.plain(), spellings), apart, plain.byBank()));
+    private Load load(Start start, Doors doors) throws IOException {
+        if (!isByMessage()) return new HostRun(workload, start, doors.byBank());
+        var messages = new MessageLoad(
+                workload.script(start),
+                spellings,
+                new MessageLoad.Schedule(
+                        start.nanos(),
+                        start.height(),
+                        workload.period(),
+                        workload.pace().drainNanos()),
+                banks().stream().map(Entry::bank).collect(toMap(spellings::bankIndex, cluster::gatewaysOf)),
+                HttpConnections.trusting(cluster.certificateFile()));
+        if (options.plainRate == 0) return messages;
+        var plain = new HostRun(new Workload(options.plain(), spellings), start.apart(1), doors.byBank());
+        return new SideBySide(messages, plain, start.nanos());
     }
 
-    private @Nullable Doors openPlainDoors() throws IOException {
-        if (options.plainRate == 0) return null;
-        return new HttpDoors(cluster, banks(), spellings, CONNECTIONS_FOR_ARRAYS, options.await, false);
-    }
-
+    /// For transfers. Messages have connections of their own.
     private Doors openDoors() throws IOException, InterruptedException {
         if (options.ownConnections) System.setProperty("meridian.ownConnections", "true");
         if (options.via == BenchOptions.Via.SDK)
@@ -187,19 +177,22 @@ public final class Benchmark {
                 banks(),
                 spellings,
                 hasSingles ? CONNECTIONS_FOR_SINGLES : CONNECTIONS_FOR_ARRAYS,
-                options.await,
-                options.via == BenchOptions.Via.MESSAGES);
+                options.await);
     }
 
     /// The run's own record is enough if it explains every balance. Listing all transfers takes far longer, and is
-    /// needed only if someone else has paid meanwhile, or something is wrong.
+    /// needed only if someone else has paid meanwhile, or something is wrong. Messages always get that list, which
+    /// confirms the place of each early answer.
     private Findings check(
             NodeExports exports, Traffic traffic, Transcript transcript, Balances opening, Balances closing)
             throws InterruptedException {
-        Supplier<Checker> checkers = () -> {
-            var checker = new Checker(traffic, transcript, opening, closing);
-            return options.via == BenchOptions.Via.MESSAGES ? checker.withDeadlines() : checker;
-        };
+        Supplier<Checker> checkers = () -> new Checker(traffic, transcript, opening, closing);
+        if (isByMessage())
+            return exports.transfers(
+                            opening.height(),
+                            closing.height(),
+                            () -> checkers.get().alone())
+                    .finish();
         Findings findings = checkers.get().finish();
         if (findings.count() == 0) return findings;
         Terminal.note("the run alone does not explain the ledger; checking again with all that a node lists");

@@ -3,7 +3,6 @@ package meridian.testkit.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,20 +26,22 @@ import meridian.server.http.Request;
 import meridian.server.http.Response;
 import meridian.server.http.Routes;
 import meridian.server.http.Token;
-import meridian.testkit.load.report.Figures;
-import meridian.testkit.load.traffic.Transcript;
+import meridian.testkit.load.drive.Load;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
 /// The first load host, which starts all hosts together and collects their transcripts. One host's banks cannot be
 /// checked alone, since each outcome depends on what the others paid in.
 final class Convener implements AutoCloseable {
+    static final String CLOCK = "/v1/clock/";
     static final String JOIN = "/v1/join/";
     static final String END = "/v1/end/";
     static final String TRANSCRIPTS = "/v1/transcripts/";
     static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private static final int MAX_FINDING_BYTES = 255;
+    /// Time for every host to hear of the start, and for its payees to begin to listen.
+    private static final Duration LEAD = Duration.ofSeconds(2);
+
     private static final String BYTES = "application/octet-stream";
     private static final HttpLimits LIMITS = new HttpLimits(1 << 30, 8L << 30, 1024, PATIENCE.toMillis());
 
@@ -67,6 +68,11 @@ final class Convener implements AutoCloseable {
 
     private HttpServer listen(Cluster cluster, Token token) {
         var routes = new Routes(Map.of(token, "bench"));
+        routes.add("POST", CLOCK + "{host}", request -> {
+            if (!token.equals(Token.shownBy(request))) throw Token.unauthorized();
+            return Routes.Handler.immediate(_ ->
+                    Response.of(200, BYTES, new Writer().i64(System.nanoTime()).toBytes()));
+        });
         routes.add("POST", JOIN + "{host}", request -> admit(request, token, arrivals, started));
         routes.add("POST", END + "{host}", request -> admit(request, token, heights, ended));
         routes.add("POST", TRANSCRIPTS + "{host}", request -> admit(request, token, transcripts, received));
@@ -90,13 +96,15 @@ final class Convener implements AutoCloseable {
         };
     }
 
-    /// Waits until every host has come with the same terms, and lets them go.
-    void start(String terms, Start start) throws InterruptedException, ExecutionException {
+    /// Waits until every host has come with the same terms, and lets them go. Returns the start with its time.
+    Start start(String terms, Start start) throws InterruptedException, ExecutionException {
         for (var arrival : arrivals.entrySet()) {
             if (terms.equals(new String(await(arrival), UTF_8))) continue;
             throw new CommandFailure("bench on " + arrival.getKey() + " was given other options than here");
         }
-        started.complete(Response.of(200, BYTES, start.encoded()));
+        Start timed = start.at(System.nanoTime() + LEAD.toNanos());
+        started.complete(Response.of(200, BYTES, timed.encoded()));
+        return timed;
     }
 
     /// Waits until the load of every host is over, and tells them the highest height that any has seen.
@@ -107,19 +115,10 @@ final class Convener implements AutoCloseable {
         return highest;
     }
 
-    /// Also adds the other hosts' figures to these, and what their payees found wrong. They keep their gateways open
-    /// until this is called.
-    Transcript collect(Transcript own, List<Figures> figures, List<String> wrongAtPayees)
-            throws InterruptedException, ExecutionException {
+    /// Adds the other hosts' parts to this one. They keep their gateways open until this is called.
+    void collect(Load own) throws InterruptedException, ExecutionException {
         received.complete(Response.of(200, BYTES, new byte[0]));
-        var parts = new ArrayList<>(List.of(own));
-        for (var part : transcripts.entrySet()) {
-            var in = new Reader(await(part));
-            figures.forEach(each -> each.addAll(in));
-            wrongAtPayees.addAll(in.list(in.remaining(), each -> each.text(MAX_FINDING_BYTES)));
-            parts.add(in.whole(Transcript::read));
-        }
-        return Transcript.merge(parts);
+        for (var part : transcripts.entrySet()) own.addAll(new Reader(await(part)));
     }
 
     private static byte[] await(Map.Entry<String, CompletableFuture<byte[]>> expected)

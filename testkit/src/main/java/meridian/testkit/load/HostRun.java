@@ -1,38 +1,42 @@
 package meridian.testkit.load;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import meridian.cli.Progress;
 import meridian.cli.Terminal;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
+import meridian.testkit.load.check.Findings;
 import meridian.testkit.load.drive.Confirmation;
 import meridian.testkit.load.drive.Door;
 import meridian.testkit.load.drive.Driver;
 import meridian.testkit.load.drive.Feeds;
+import meridian.testkit.load.drive.Load;
 import meridian.testkit.load.report.Figures;
+import meridian.testkit.load.report.GatewayCosts;
+import meridian.testkit.load.report.Report;
 import meridian.testkit.load.traffic.AnswerLog;
 import meridian.testkit.load.traffic.FeedRead;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
+import tools.jackson.databind.node.ObjectNode;
 
-/// One host's part of a run: the load of its own banks, and their feeds.
-final class HostRun {
+/// One host's part of a run of transfers: the load of its own banks, and their feeds.
+final class HostRun implements Load {
     /// Time for every host to hear of the start.
-    private static final long LEAD_NANOS = 200_000_000;
-
-    /// Where the hosts meet after the load.
-    interface Ending {
-        /// Takes the highest height that this host has seen, and returns the highest that any has.
-        long agree(long height) throws InterruptedException, ExecutionException;
-    }
+    static final long LEAD_NANOS = 200_000_000;
 
     private final Workload workload;
     private final Start start;
     private final Map<Integer, Door> doors;
     private final Traffic traffic;
     private final Figures figures;
+    private final List<Transcript> transcripts = new ArrayList<>();
     private boolean isMeasuring;
+    private long lastHeight;
 
     HostRun(Workload workload, Start start, Map<Integer, Door> doors) {
         this.workload = workload;
@@ -42,15 +46,8 @@ final class HostRun {
         figures = new Figures(traffic, workload.period());
     }
 
-    Traffic traffic() {
-        return traffic;
-    }
-
-    Figures figures() {
-        return figures;
-    }
-
-    Transcript drive(Runnable onMeasuring, Ending ending) throws InterruptedException, ExecutionException {
+    @Override
+    public void drive(Stages stages) throws InterruptedException, ExecutionException {
         Terminal.note("warming up");
         Traffic prelude = workload.prelude(start);
         if (prelude != null)
@@ -64,7 +61,7 @@ final class HostRun {
                 .run(new AnswerLog(workload.followsFeeds()), figures::add, (nowNanos, answered, total) -> {
                     if (!isMeasuring && nowNanos >= workload.period().startNanos()) {
                         isMeasuring = true;
-                        onMeasuring.run();
+                        stages.measuring().run();
                     }
                     feeds.tend();
                     progress.report(
@@ -72,13 +69,51 @@ final class HostRun {
                 });
         figures.giveUp(doors.keySet(), System.nanoTime() - startNanos);
         load.readings().forEach(figures::add);
-        long lastHeight =
-                ending.agree(Math.max(start.height(), with(load, feeds.soFar()).highestHeight()));
-        return Confirmation.of(
+        stages.measured().run();
+        lastHeight = stages.end()
+                .agree(Math.max(start.height(), with(load, feeds.soFar()).highestHeight()));
+        transcripts.add(Confirmation.of(
                 with(load, feeds.finish(lastHeight, workload.pace().drainNanos())),
                 traffic,
                 doors,
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(1)));
+    }
+
+    @Override
+    public void write(Writer out) {
+        out.put(figures).put(transcript());
+    }
+
+    @Override
+    public void addAll(Reader other) {
+        figures.addAll(other);
+        transcripts.add(Transcript.read(other));
+    }
+
+    @Override
+    public Traffic traffic() {
+        return traffic;
+    }
+
+    @Override
+    public Transcript transcript() {
+        if (transcripts.size() > 1) {
+            Transcript merged = Transcript.merge(transcripts);
+            transcripts.clear();
+            transcripts.add(merged);
+        }
+        return transcripts.getFirst();
+    }
+
+    @Override
+    public List<String> report(ObjectNode json, GatewayCosts costs, Findings findings) {
+        json.setAll(Report.of(figures, transcript(), workload.banks()));
+        long feedsBehind = Report.addFeeds(json, transcript().feeds(), figures.credits(), lastHeight);
+        long unfinished = figures.all().unfinished() + figures.unfinishedInWarmup();
+        var failures = new ArrayList<String>();
+        if (unfinished > 0) failures.add(unfinished + " transfers had no certified outcome in the end");
+        if (feedsBehind > 0) failures.add(feedsBehind + " banks had not read their feeds to the end");
+        return failures;
     }
 
     private static Transcript with(Transcript load, List<FeedRead> feeds) {

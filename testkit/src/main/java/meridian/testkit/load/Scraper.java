@@ -1,6 +1,7 @@
 package meridian.testkit.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.HashMap;
@@ -8,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.cli.cluster.ProcessKind;
 import meridian.testkit.load.report.Breakdown;
+import meridian.testkit.load.report.GatewayCosts;
 import meridian.testkit.load.report.Scrape;
 
 /// Reads the metrics of every gateway, member and standby, on whatever host, before and after the measured period. A
@@ -21,13 +24,17 @@ import meridian.testkit.load.report.Scrape;
 final class Scraper {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+    private final Cluster cluster;
     private final ClusterHttp http;
     private final List<Entry> gateways;
     private final List<Entry> nodes;
     private Map<Entry, CompletableFuture<Optional<Scrape>>> first = Map.of();
+    private long beganNanos;
+    private double seconds;
     private Breakdown breakdown = new Breakdown(List.of(), List.of());
 
     Scraper(Cluster cluster, ClusterHttp http) {
+        this.cluster = cluster;
         this.http = http;
         gateways = cluster.gatewayProcesses();
         nodes = cluster.nodes().stream()
@@ -37,16 +44,34 @@ final class Scraper {
 
     /// Counts from now, and does not wait.
     void begin() {
+        beganNanos = System.nanoTime();
         first = scrapeAll();
     }
 
     void end() {
+        seconds = (System.nanoTime() - beganNanos) / 1e9;
         var last = scrapeAll();
         breakdown = new Breakdown(counted(gateways, last), counted(nodes, last));
     }
 
     Breakdown breakdown() {
         return breakdown;
+    }
+
+    GatewayCosts costs() {
+        List<Scrape> read = breakdown.gateways();
+        if (read.size() < gateways.size()) return GatewayCosts.UNKNOWN;
+        return new GatewayCosts(
+                IntStream.range(0, read.size())
+                        .mapToObj(i -> new GatewayCosts.Usage(
+                                Stream.concat(cluster.gateways().stream(), cluster.file().spares().stream())
+                                        .filter(entry -> entry.name()
+                                                .equals(gateways.get(i).name()))
+                                        .map(Entry::bank)
+                                        .collect(toSet()),
+                                read.get(i).cpuSeconds()))
+                        .toList(),
+                seconds);
     }
 
     private List<Scrape> counted(List<Entry> processes, Map<Entry, CompletableFuture<Optional<Scrape>>> last) {

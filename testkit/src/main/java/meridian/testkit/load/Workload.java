@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import meridian.cli.csv.Spellings;
 import meridian.testkit.load.drive.Pace;
+import meridian.testkit.load.message.Script;
 import meridian.testkit.load.report.Period;
 import meridian.testkit.load.traffic.RateSchedule;
 import meridian.testkit.load.traffic.RateSchedule.Step;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /// What the options come to: the traffic, its timing and the period that is measured.
 final class Workload {
     private final BenchOptions options;
+    private final List<String> banks;
     private final @Nullable ReplayTraffic replay;
     private final double seconds;
     private final double meanRate;
@@ -24,6 +26,7 @@ final class Workload {
     Workload(BenchOptions options, Spellings spellings) throws IOException {
         options.validate();
         this.options = options;
+        banks = spellings.banks();
         long limitNanos = options.seconds > 0 ? nanos(options.seconds) : Long.MAX_VALUE;
         replay = options.replay == null ? null : new ReplayTraffic(options.replay, spellings, limitNanos);
         seconds =
@@ -38,6 +41,21 @@ final class Workload {
         if (replay != null) return replay;
         var schedule = RateSchedule.of(warmupSeconds, options.lull(), options.pattern(), seconds);
         return new SyntheticTraffic(start.accounts(), schedule, options.shape(), start.seed(), start.idSalt());
+    }
+
+    /// The lines of files go at a steady rate, whatever the single payments do.
+    Script script(Start start) {
+        Start apart = start.apart(2);
+        var steady = List.of(new Step(options.linesRate, period().endNanos() / 1e9));
+        var schedule = RateSchedule.of(warmupSeconds, steady, period().endNanos() / 1e9 - warmupSeconds);
+        Traffic lines = new SyntheticTraffic(
+                start.accounts(), schedule, options.shape().withoutTinyBank(), apart.seed(), apart.idSalt());
+        return new Script(traffic(start), lines, options.habits(), start.seed(), start.idSalt());
+    }
+
+    /// Their names, by index.
+    List<String> banks() {
+        return banks;
     }
 
     /// A replay's outcomes must depend on its file alone, so it is warmed up apart, by transfers that move no money.
@@ -83,6 +101,9 @@ final class Workload {
                         period(),
                         meanRate,
                         options.plainRate,
+                        options.linesRate,
+                        options.habits(),
+                        options.via == BenchOptions.Via.MESSAGES,
                         options.feeds)
                 .toString();
     }

@@ -30,7 +30,7 @@ public final class Checker implements Consumer<Posting> {
     private final ExpectedFeeds feeds;
     private final Queue<Reading> readings;
     private final Findings findings = new Findings();
-    private boolean hasDeadlines;
+    private boolean isAlone;
     private BitSet @Nullable [] answered;
 
     // The last of our own transfers that was replayed, and its position.
@@ -59,9 +59,9 @@ public final class Checker implements Consumer<Posting> {
                     () -> "no gateway gave the COMMIT certificate of " + transcript.unconfirmed() + " early answers");
     }
 
-    /// For a run of messages, any of which may be cancelled or declined by its deadline.
-    public Checker withDeadlines() {
-        hasDeadlines = true;
+    /// For a run beside which nobody else may pay.
+    public Checker alone() {
+        isAlone = true;
         return this;
     }
 
@@ -80,6 +80,8 @@ public final class Checker implements Consumer<Posting> {
             findings.add(
                     () -> at(posting.height(), posting.index()) + " is a transfer that was refused or is a repeat");
         }
+        if (isAlone && sequence < 0 && posting.applied())
+            findings.add(() -> at(posting.height(), posting.index()) + " money moved that no payee had accepted");
         checkReadingsBelow(posting.height());
         if (posting.applied())
             move(
@@ -140,8 +142,7 @@ public final class Checker implements Consumer<Posting> {
         lastIdHigh = transfer.idHigh;
         lastIdLow = transfer.idLow;
         Outcome expected = model.decide(transfer, certified.payerSlot, certified.payeeSlot, actual);
-        if (hasDeadlines && (actual == Outcome.CANCELLED || actual == Outcome.DEADLINE_PASSED)) findings.addTimedOut();
-        else if (actual != expected)
+        if (actual != expected)
             findings.add(() -> at(height, index) + " the outcome is " + actual + " and not " + expected);
         // Follow the ledger, so that one wrong outcome counts once.
         if (actual == Outcome.APPLIED) move(height, index, transfer, certified.payerSlot, certified.payeeSlot);

@@ -3,33 +3,48 @@ package meridian.testkit.load.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 
-/// Counts what was wrong, and describes the first few.
-public final class Findings {
+/// Counts what was wrong, and describes the first few. Any thread may add to it.
+public final class Findings implements Writable {
     private static final int MAX_EXAMPLES = 5;
+    private static final int MAX_EXAMPLE_CHARS = 1000;
 
     private final List<String> examples = new ArrayList<>();
     private long count;
-    private long timedOut;
 
-    public void add(Supplier<String> description) {
-        if (count++ < MAX_EXAMPLES) examples.add(description.get());
+    public synchronized void add(Supplier<String> description) {
+        if (count++ >= MAX_EXAMPLES) return;
+        String text = description.get();
+        examples.add(text.substring(0, Math.min(text.length(), MAX_EXAMPLE_CHARS)));
     }
 
-    void addTimedOut() {
-        timedOut++;
+    public void addAll(Findings other) {
+        addAll(other.count(), other.examples());
     }
 
-    /// Messages that ended in a certified rejection because their limit passed, which is not wrong.
-    public long timedOut() {
-        return timedOut;
+    /// Adds what another host wrote.
+    public void addAll(Reader other) {
+        addAll(other.u64(), other.list(MAX_EXAMPLES, each -> each.text(4 * MAX_EXAMPLE_CHARS)));
     }
 
-    public long count() {
+    private synchronized void addAll(long more, List<String> described) {
+        described.forEach(example -> add(() -> example));
+        count += more - described.size();
+    }
+
+    @Override
+    public synchronized void write(Writer out) {
+        out.u64(count).list(examples, Writer::text);
+    }
+
+    public synchronized long count() {
         return count;
     }
 
-    public List<String> examples() {
+    public synchronized List<String> examples() {
         return List.copyOf(examples);
     }
 }

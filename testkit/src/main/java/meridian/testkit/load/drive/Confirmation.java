@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import meridian.cli.Progress;
 import meridian.client.Answer;
-import meridian.protocol.operation.Outcome;
 import meridian.testkit.load.traffic.Answers;
 import meridian.testkit.load.traffic.Traffic;
 import meridian.testkit.load.traffic.Transcript;
@@ -39,7 +38,6 @@ public final class Confirmation {
     private final Map<Integer, List<Answers>> gathering = new TreeMap<>();
     private final Queue<Request> underWay = new ArrayDeque<>();
     private final BitSet endsWithALast = new BitSet();
-    private final BitSet sampled = new BitSet();
     private final BitSet givenUp = new BitSet();
     private final List<Revision> revisions = new ArrayList<>();
     private final Progress progress = new Progress();
@@ -70,7 +68,6 @@ public final class Confirmation {
 
     private void gather(Answers stretch) {
         if (!stretch.basis().isEarly()) return;
-        if (stretch.code() == Outcome.APPLIED.code() && sampled.get(stretch.bank())) return;
         List<Answers> ends = gathering.computeIfAbsent(stretch.bank(), _ -> new ArrayList<>());
         // Where two stretches meet, one end is enough.
         if (!ends.isEmpty() && endsWithALast.get(stretch.bank()) && stretch.continues(ends.getLast()))
@@ -80,7 +77,6 @@ public final class Confirmation {
         if (stretch.count() > 1) ends.add(stretch.at(stretch.count() - 1));
         if (ends.size() < PER_REQUEST) return;
         gathering.remove(stretch.bank());
-        sampled.set(stretch.bank(), requireNonNull(doors.get(stretch.bank())).isAudited());
         ask(stretch.bank(), ends);
         progress.report(() -> "confirming the early answers at height " + stretch.height());
     }

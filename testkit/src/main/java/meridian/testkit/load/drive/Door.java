@@ -24,12 +24,6 @@ public interface Door {
     /// answers in order: fewer or none, if the request failed.
     void confirm(Traffic traffic, List<Integer> sequences, Consumer<List<Answer>> listener);
 
-    /// Whether the place of each applied transfer is compared with the bank's feed in the end, so that few need
-    /// confirming.
-    default boolean isAudited() {
-        return false;
-    }
-
     /// Asks for a proven balance. Some thread later calls one of the listener's methods.
     void read(long account, long minHeight, BalanceListener listener);
 

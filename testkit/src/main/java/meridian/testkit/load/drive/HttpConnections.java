@@ -3,30 +3,44 @@ package meridian.testkit.load.drive;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.transport.io.IoThreads;
 import org.jspecify.annotations.Nullable;
 
 /// Keep-alive connections to one server, each with one request at a time. It is built on Netty because a load
 /// generator must cost less than the server that it measures.
-final class HttpConnections {
+public final class HttpConnections {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
     private static final int SILENCE_SECONDS = 20;
     private static final long REDIAL_AFTER_NANOS = 100_000_000;
@@ -37,21 +51,45 @@ final class HttpConnections {
 
     private static final int WARM = 8;
 
-    private final IoThreads threads;
+    private final Supplier<EventLoop> threads;
     private final URI server;
+    private final String authorization;
     private final @Nullable SslContext tls;
     private final int limit;
     private final Deque<Connection> idle = new ConcurrentLinkedDeque<>();
     private final AtomicInteger busy = new AtomicInteger();
+    private final AtomicInteger open = new AtomicInteger();
     private final AtomicInteger dialling = new AtomicInteger();
     private volatile long redialNanos = System.nanoTime();
+    private volatile boolean hasFailedToDial;
+    private volatile long failedNanos;
     private long warmedNanos = System.nanoTime();
 
-    HttpConnections(IoThreads threads, URI server, @Nullable SslContext tls, int limit) {
+    /// @param threads gives the thread of each new connection
+    public HttpConnections(Supplier<EventLoop> threads, Entry gateway, @Nullable SslContext tls, int limit) {
         this.threads = threads;
-        this.server = server;
+        this.server = URI.create(gateway.url());
+        this.authorization = "Bearer " + gateway.token();
         this.tls = tls;
         this.limit = limit;
+    }
+
+    /// Null if there is no certificate, as on loopback.
+    public static @Nullable SslContext trusting(Optional<Path> certificate) throws IOException {
+        if (certificate.isEmpty()) return null;
+        return SslContextBuilder.forClient()
+                .trustManager(certificate.get().toFile())
+                .build();
+    }
+
+    /// Whether a request would leave at once, with no handshake.
+    public boolean hasIdle() {
+        return !idle.isEmpty();
+    }
+
+    /// Whether the last connection that [#keepOpen] tried was refused.
+    public boolean hasFailedToDial() {
+        return hasFailedToDial;
     }
 
     boolean isFree() {
@@ -64,15 +102,36 @@ final class HttpConnections {
         long now = System.nanoTime();
         if (now - warmedNanos < REDIAL_AFTER_NANOS) return;
         warmedNanos = now;
-        if (dialling.get() > 0 || busy.get() + idle.size() >= WARM) return;
-        var connection = new Connection();
-        connection.connected.addListener(dialled -> {
-            if (dialled.isSuccess()) idle.addLast(connection);
-        });
+        keepOpen(WARM, 1);
+    }
+
+    /// Opens connections ahead of their use, until there are so many.
+    public void keepOpen(int wanted, int atOnce) {
+        if (hasFailedToDial && System.nanoTime() - failedNanos < REDIAL_AFTER_NANOS) return;
+        for (int more = Math.min(wanted - open.get(), (hasFailedToDial ? 1 : atOnce) - dialling.get());
+                more > 0;
+                more--) {
+            var connection = new Connection();
+            connection.whenReady(isReady -> {
+                failedNanos = System.nanoTime();
+                hasFailedToDial = !isReady;
+                if (isReady) idle.addLast(connection);
+            });
+        }
+    }
+
+    public FullHttpRequest request(HttpMethod method, String path, CharSequence type, ByteBuf content) {
+        var request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, content);
+        request.headers()
+                .set(HttpHeaderNames.HOST, server.getAuthority())
+                .set(HttpHeaderNames.AUTHORIZATION, authorization)
+                .set(HttpHeaderNames.CONTENT_TYPE, type)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+        return request;
     }
 
     /// Calls `listener` once, on a socket thread, with null if no response came. The response is valid in that call.
-    void send(FullHttpRequest request, Consumer<@Nullable FullHttpResponse> listener) {
+    public void send(FullHttpRequest request, Consumer<@Nullable FullHttpResponse> listener) {
         busy.incrementAndGet();
         Connection connection = idle.pollFirst();
         (connection != null ? connection : new Connection()).send(request, listener);
@@ -86,12 +145,24 @@ final class HttpConnections {
 
         Connection() {
             dialling.incrementAndGet();
-            Bootstrap dialler = IoThreads.dialler(threads.next(), this::setUp);
+            open.incrementAndGet();
+            Bootstrap dialler = IoThreads.dialler(threads.get(), this::setUp);
             connected = dialler.connect(server.getHost(), server.getPort());
-            connected.addListener(_ -> {
-                SslHandler handshake = connected.channel().pipeline().get(SslHandler.class);
-                if (handshake == null || !connected.isSuccess()) dialling.decrementAndGet();
-                else handshake.handshakeFuture().addListener(_ -> dialling.decrementAndGet());
+            connected.addListener(dialled -> {
+                if (dialled.isSuccess()) connected.channel().closeFuture().addListener(_ -> open.decrementAndGet());
+                else open.decrementAndGet();
+            });
+            whenReady(_ -> dialling.decrementAndGet());
+        }
+
+        /// The listener hears whether it has connected and shaken hands.
+        void whenReady(Consumer<Boolean> listener) {
+            connected.addListener(dialled -> {
+                SslHandler handshake =
+                        dialled.isSuccess() ? connected.channel().pipeline().get(SslHandler.class) : null;
+                Future<?> last = handshake == null ? connected : handshake.handshakeFuture();
+                last.addListener(done ->
+                        listener.accept(done.isSuccess() && connected.channel().isActive()));
             });
         }
 
@@ -120,8 +191,8 @@ final class HttpConnections {
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+            if (HttpUtil.isKeepAlive(response)) idle.addFirst(this);
             finish(response);
-            idle.addFirst(this);
         }
 
         /// An idle connection stays, for the next burst.

@@ -23,9 +23,6 @@ final class HttpDoor implements Door {
     /// Twice the usual wait across sites.
     private static final long SILENCE_NANOS = 100_000_000;
 
-    /// A message also waits for its payee, and a copy at the other gateway is offered again.
-    private static final long MESSAGE_SILENCE_NANOS = 2_500_000_000L;
-
     /// How many calls one wait is divided among. Then 64 connections last through a wait of twenty times the usual.
     private static final int CALLS_IN_A_WAIT = 16;
 
@@ -100,11 +97,6 @@ final class HttpDoor implements Door {
     }
 
     @Override
-    public boolean isAudited() {
-        return current().isByMessage();
-    }
-
-    @Override
     public CompletableFuture<Feed> feed(long fromHeight) {
         return current().feed(fromHeight);
     }
@@ -127,10 +119,7 @@ final class HttpDoor implements Door {
                 moving = open.stream()
                         .filter(call -> !call.underWay.get(current))
                         .toList();
-            } else if (scout == null
-                    && !open.isEmpty()
-                    && System.nanoTime() - servedNanos
-                            >= (current().isByMessage() ? MESSAGE_SILENCE_NANOS : SILENCE_NANOS)) {
+            } else if (scout == null && !open.isEmpty() && System.nanoTime() - servedNanos >= SILENCE_NANOS) {
                 int next = (current + 1) % gateways.size();
                 position = next;
                 scout = open.stream()
@@ -162,7 +151,7 @@ final class HttpDoor implements Door {
         var request = new ArrayList<Call>();
         int count = 0;
         for (Call call : calls) {
-            if (count + call.transfers.count() > gateways.get(position).maxPerRequest() && count > 0) {
+            if (count + call.transfers.count() > HttpGateway.MAX_PER_REQUEST && count > 0) {
                 post(position, List.copyOf(request));
                 request.clear();
                 count = 0;

@@ -5,17 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -44,8 +40,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// One gateway's HTTP API. The gateway verifies each certificate before it answers.
 final class HttpGateway {
     private static final String TRANSFERS = "/v1/transfers?timeout_ms=10000&await=";
-    private static final String MESSAGES = "/v1/messages?timeout_ms=10000&await=";
-    private static final int MAX_PER_REQUEST = 10_000;
+    static final int MAX_PER_REQUEST = 10_000;
 
     /// Nothing of the request was sent.
     private static final int TOO_MANY_REQUESTS = 429;
@@ -56,27 +51,14 @@ final class HttpGateway {
     private final HttpConnections connections;
     private final Spellings spellings;
     private final int bank;
-    private final @Nullable PaymentMessages messages;
-    private final String host;
-    private final String authorization;
     private final TransferFields transfer = new TransferFields();
     private final StringBuilder body = new StringBuilder();
     private volatile long restarts;
 
-    HttpGateway(
-            IoThreads threads,
-            Entry gateway,
-            @Nullable SslContext tls,
-            int maxConnections,
-            Spellings spellings,
-            boolean byMessage) {
-        URI url = URI.create(gateway.url());
-        this.connections = new HttpConnections(threads, url, tls, maxConnections);
+    HttpGateway(IoThreads threads, Entry gateway, @Nullable SslContext tls, int maxConnections, Spellings spellings) {
+        this.connections = new HttpConnections(threads::next, gateway, tls, maxConnections);
         this.spellings = spellings;
         this.bank = spellings.bankIndex(gateway.bank());
-        this.messages = byMessage ? new PaymentMessages(spellings, bank) : null;
-        this.host = url.getAuthority();
-        this.authorization = "Bearer " + gateway.token();
     }
 
     boolean isFree() {
@@ -89,44 +71,20 @@ final class HttpGateway {
 
     /// Some thread later gives `listener` the answers in order: fewer or none, if the request failed.
     void pay(List<Transfers> all, Await await, Consumer<List<Answer>> listener) {
-        String path = (messages == null ? TRANSFERS : MESSAGES) + await.label();
-        connections.send(
-                request(HttpMethod.POST, path, messages == null ? json(all) : messages.write(all)), response -> {
-                    var answers = new ArrayList<Answer>();
-                    try {
-                        if (response != null && response.status().code() == TOO_MANY_REQUESTS) {
-                            int count = all.stream().mapToInt(Transfers::count).sum();
-                            answers.addAll(
-                                    Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED)));
-                        } else if (response != null && messages != null) {
-                            answers.addAll(
-                                    PaymentMessages.read(response.content().toString(US_ASCII)));
-                        } else if (response != null) {
-                            readOutcomes(response, answers::add);
-                        }
-                    } finally {
-                        listener.accept(answers);
-                    }
-                });
-    }
-
-    boolean isByMessage() {
-        return messages != null;
-    }
-
-    int maxPerRequest() {
-        return messages == null ? MAX_PER_REQUEST : PaymentMessages.MAX_PER_REQUEST;
-    }
-
-    /// A GET if there is no content. It fails unless the answer is a 200.
-    CompletableFuture<byte[]> call(String path, String content) {
-        var answer = new CompletableFuture<byte[]>();
-        connections.send(request(content.isEmpty() ? HttpMethod.GET : HttpMethod.POST, path, content), response -> {
-            if (response != null && response.status().code() == 200)
-                answer.complete(ByteBufUtil.getBytes(response.content()));
-            else answer.completeExceptionally(new IOException("no answer"));
+        String path = TRANSFERS + await.label();
+        connections.send(request(HttpMethod.POST, path, json(all)), response -> {
+            var answers = new ArrayList<Answer>();
+            try {
+                if (response != null && response.status().code() == TOO_MANY_REQUESTS) {
+                    int count = all.stream().mapToInt(Transfers::count).sum();
+                    answers.addAll(Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED)));
+                } else if (response != null) {
+                    readOutcomes(response, answers::add);
+                }
+            } finally {
+                listener.accept(answers);
+            }
         });
-        return answer;
     }
 
     private String json(List<Transfers> all) {
@@ -190,16 +148,8 @@ final class HttpGateway {
     }
 
     private FullHttpRequest request(HttpMethod method, String path, String content) {
-        var request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, method, path, Unpooled.wrappedBuffer(content.getBytes(US_ASCII)));
-        request.headers()
-                .set(HttpHeaderNames.HOST, host)
-                .set(HttpHeaderNames.AUTHORIZATION, authorization)
-                .set(
-                        HttpHeaderNames.CONTENT_TYPE,
-                        content.startsWith("<") ? HttpHeaderValues.APPLICATION_XML : HttpHeaderValues.APPLICATION_JSON)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, content.length());
-        return request;
+        return connections.request(
+                method, path, HttpHeaderValues.APPLICATION_JSON, Unpooled.wrappedBuffer(content.getBytes(US_ASCII)));
     }
 
     /// Takes one outcome or an array. An error that is no outcome leaves the transfers pending.

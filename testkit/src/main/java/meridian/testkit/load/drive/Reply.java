@@ -76,10 +76,6 @@ public final class Reply {
         count = 0;
     }
 
-    static boolean isDecline(String reason) {
-        return DECLINES.containsKey(reason);
-    }
-
     static int codeOf(Status status, String reason) {
         return switch (status) {
             case APPLIED -> Outcome.APPLIED.code();

@@ -59,7 +59,7 @@ public record Breakdown(List<Scrape> gateways, List<Scrape> nodes) {
         stages.put(name, Math.round(millis * 100) / 100.0);
     }
 
-    static void print(JsonNode report, PrintWriter out) {
+    public static void print(JsonNode report, PrintWriter out) {
         if (report.has("stages_ms"))
             out.println("Mean " + report.path("mean_ms") + " ms: " + listed(report.path("stages_ms")));
         JsonNode changes = report.path("view_changes");

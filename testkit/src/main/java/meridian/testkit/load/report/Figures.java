@@ -4,9 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Basis;
 import meridian.protocol.operation.Outcome;
@@ -20,10 +18,7 @@ import meridian.testkit.load.traffic.Traffic;
 /// The waits of a run's measured period: in all, by bank and over time. Each host counts its own as the answers come,
 /// and one adds them up.
 public final class Figures implements Writable {
-    /// With fewer transfers a bank's p99 is one of its ten longest waits, so such banks are judged together.
-    public static final int JUDGED_ALONE_FROM = 1000;
-
-    /// Stands for those banks in place of an index.
+    /// Stands in place of an index for the banks that are judged together.
     public static final int SMALL_BANKS = -1;
 
     private final Traffic traffic;
@@ -31,7 +26,7 @@ public final class Figures implements Writable {
     private final Waits all = new Waits(3);
     private final Waits reads = new Waits(3);
     private final Waits credits = new Waits(3);
-    private final List<Waits> banks;
+    private final BankWaits banks;
     private final List<Waits> timeline;
     private final List<BitSet> answered;
     private final WorstBanks worstBanks;
@@ -45,7 +40,7 @@ public final class Figures implements Writable {
     public Figures(Traffic traffic, Period period) {
         this.traffic = traffic;
         this.period = period;
-        banks = Stream.generate(() -> new Waits(3)).limit(traffic.banks()).toList();
+        banks = new BankWaits(traffic.banks());
         answered = Stream.generate(BitSet::new).limit(traffic.banks()).toList();
         timeline = Stream.generate(() -> new Waits(2)).limit(period.steps()).toList();
         worstBanks = new WorstBanks(traffic, period);
@@ -103,7 +98,7 @@ public final class Figures implements Writable {
 
     private void count(int bank, int step, Consumer<Waits> action) {
         action.accept(all);
-        action.accept(banks.get(bank));
+        action.accept(banks.of(bank));
         action.accept(timeline.get(step));
     }
 
@@ -128,7 +123,7 @@ public final class Figures implements Writable {
     }
 
     private Stream<Waits> everyWaits() {
-        return Stream.of(List.of(all, reads, credits), banks, timeline).flatMap(List::stream);
+        return Stream.of(List.of(all, reads, credits), banks.each(), timeline).flatMap(List::stream);
     }
 
     public Period period() {
@@ -150,6 +145,10 @@ public final class Figures implements Writable {
 
     /// By bank index.
     public List<Waits> banks() {
+        return banks.each();
+    }
+
+    BankWaits byBank() {
         return banks;
     }
 
@@ -196,29 +195,11 @@ public final class Figures implements Writable {
 
     /// The waits of a bank, or of [#SMALL_BANKS].
     public Waits waitsOf(int bank) {
-        if (bank != SMALL_BANKS) return banks.get(bank);
-        var together = new Waits(3);
-        smallBanks().forEach(together::addAll);
-        return together;
-    }
-
-    List<Waits> smallBanks() {
-        return banks.stream().filter(Figures::isSmall).toList();
-    }
-
-    /// A bank that was starved never hides among others.
-    private static boolean isSmall(Waits bank) {
-        return bank.offered() > 0 && bank.offered() < JUDGED_ALONE_FROM && bank.unfinished() == 0;
+        return banks.of(bank);
     }
 
     /// The index of the bank with the highest p99, or [#SMALL_BANKS] if there are several and theirs is.
     public int worstBank() {
-        boolean isPooled = smallBanks().size() > 1;
-        return IntStream.range(isPooled ? SMALL_BANKS : 0, banks.size())
-                .filter(bank -> !isPooled || bank == SMALL_BANKS || !isSmall(banks.get(bank)))
-                .mapToObj(bank -> Map.entry(bank, waitsOf(bank).percentileMs(99)))
-                .max(Map.Entry.comparingByValue())
-                .orElseThrow()
-                .getKey();
+        return banks.worst();
     }
 }

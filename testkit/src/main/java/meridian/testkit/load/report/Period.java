@@ -16,11 +16,11 @@ public record Period(long startNanos, long lengthNanos, long stepNanos) {
         return lengthNanos / 1e9;
     }
 
-    int steps() {
+    public int steps() {
         return Math.toIntExact(Math.ceilDiv(lengthNanos, stepNanos));
     }
 
-    int stepOf(long nanos) {
+    public int stepOf(long nanos) {
         return (int) ((nanos - startNanos) / stepNanos);
     }
 }

@@ -15,8 +15,6 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Report {
     private static final List<String> RATES_AND_WAITS =
             List.of("offered", "certified_per_second", "p50_ms", "p99_ms", "worst_bank_p99_ms", "max_ms");
-    private static final List<String> ALSO_OF_PLAIN =
-            List.of("worst_bank", "mean_ms", "p999_ms", "unfinished", "refused", "banks", "timeline");
     private static final String ROW = "%-8s %12s %10s %10s %10s %11s%n";
 
     private Report() {}
@@ -31,11 +29,10 @@ public final class Report {
     /// Takes the banks' names by index.
     public static ObjectNode of(Figures figures, Transcript transcript, List<String> banks) {
         Waits all = figures.all();
-        int worst = figures.worstBank();
         ObjectNode json = empty().put("offered", rounded(figures.offeredPerSecond()))
                 .put("certified_per_second", rounded(figures.certifiedPerSecond()))
-                .put("worst_bank_p99_ms", figures.waitsOf(worst).percentileMs(99))
-                .put("worst_bank", worst == Figures.SMALL_BANKS ? "small banks" : banks.get(worst))
+                .put("worst_bank_p99_ms", figures.byBank().worstP99Ms())
+                .put("worst_bank", figures.byBank().nameOfWorst(banks))
                 .put("mean_ms", all.meanMs())
                 .put("p999_ms", all.percentileMs(99.9))
                 .put("seconds", figures.period().seconds())
@@ -50,7 +47,8 @@ public final class Report {
             certificates.put(basis.label(), figures.restingOn(basis));
         certificates.put("early_unconfirmed", transcript.unconfirmed());
         putWaits(
-                json.putObject("small_banks").put("banks", figures.smallBanks().size()),
+                json.putObject("small_banks")
+                        .put("banks", figures.byBank().small().size()),
                 figures.waitsOf(Figures.SMALL_BANKS));
         if (figures.reads().offered() + transcript.failedReads() > 0) {
             putWaits(json.putObject("reads"), figures.reads())
@@ -68,14 +66,6 @@ public final class Report {
         }
         putTimeline(json.putArray("timeline"), figures);
         return json;
-    }
-
-    /// Adds the waits of the transfers that ran beside messages. What the check found stands once, for both.
-    public static void addPlain(ObjectNode json, Figures figures, List<String> banks) {
-        ObjectNode all = of(figures, Transcript.merge(List.of()), banks);
-        ObjectNode plain = json.putObject("plain");
-        for (List<String> fields : List.of(RATES_AND_WAITS, ALSO_OF_PLAIN))
-            fields.forEach(field -> plain.set(field, all.get(field)));
     }
 
     /// Adds what the banks read of their feeds, and returns how many did not reach the run's last height.
@@ -114,7 +104,7 @@ public final class Report {
         }
     }
 
-    private static ObjectNode putWaits(ObjectNode json, Waits waits) {
+    public static ObjectNode putWaits(ObjectNode json, Waits waits) {
         return json.put("p50_ms", waits.percentileMs(50))
                 .put("p99_ms", waits.percentileMs(99))
                 .put("max_ms", waits.maxMs())
@@ -122,7 +112,7 @@ public final class Report {
                 .put("refused", waits.refused());
     }
 
-    private static double rounded(double rate) {
+    public static double rounded(double rate) {
         return Math.round(rate * 10) / 10.0;
     }
 
@@ -141,16 +131,6 @@ public final class Report {
                 json.path("worst_bank_p99_ms"),
                 json.path("worst_bank").asString(),
                 json.path("max_ms"));
-        JsonNode plain = json.path("plain");
-        if (plain.isObject()) {
-            out.printf(
-                    "Plain transfers: %,.0f/s, p50 %s ms, p99 %s ms, worst bank's p99 %s ms, longest %s ms%n",
-                    plain.path("certified_per_second").asDouble(),
-                    plain.path("p50_ms"),
-                    plain.path("p99_ms"),
-                    plain.path("worst_bank_p99_ms"),
-                    plain.path("max_ms"));
-        }
         JsonNode certificates = json.path("certificates");
         out.printf(
                 "Answers by certificate: %,d voted, %,d locked, %,d commit; %,d early answers not seen committed%n",
@@ -181,6 +161,20 @@ public final class Report {
                 json.path("refused"),
                 json.path("retried"),
                 json.path("checked").asBoolean() ? json.path("wrong") : "unknown");
+    }
+
+    /// Prints the figures of any transfers that ran beside messages.
+    public static void printPlain(JsonNode json, PrintWriter out) {
+        JsonNode plain = json.path("plain");
+        if (plain.isObject()) {
+            out.printf(
+                    "Plain transfers: %,.0f/s, p50 %s ms, p99 %s ms, worst bank's p99 %s ms, longest %s ms%n",
+                    plain.path("certified_per_second").asDouble(),
+                    plain.path("p50_ms"),
+                    plain.path("p99_ms"),
+                    plain.path("worst_bank_p99_ms"),
+                    plain.path("max_ms"));
+        }
     }
 
     /// Prints the array `banks` or `timeline`, with the field that names its rows.

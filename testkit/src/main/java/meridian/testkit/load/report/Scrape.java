@@ -13,18 +13,20 @@ import meridian.protocol.stage.StageTotals;
 ///
 /// @param startSeconds when the process began, and its counters with it
 /// @param viewChanges by cause
-public record Scrape(double startSeconds, StageTotals stages, Map<String, Long> viewChanges) {
+public record Scrape(double startSeconds, double cpuSeconds, StageTotals stages, Map<String, Long> viewChanges) {
     private static final Pattern SAMPLE = Pattern.compile("(?m)^(\\w+)(\\{.*})? (\\S+)$");
     private static final Pattern LABEL = Pattern.compile("\\b(?:stage|cause)=\"(\\w+)\"");
 
     public static Scrape parse(String metrics) {
         double startSeconds = 0;
+        double cpuSeconds = 0;
         long operations = 0;
         var seconds = new EnumMap<Stage, Double>(Stage.class);
         var viewChanges = new TreeMap<String, Long>();
         for (Matcher sample = SAMPLE.matcher(metrics); sample.find(); ) {
             switch (sample.group(1)) {
                 case "process_start_time_seconds" -> startSeconds = valueOf(sample);
+                case "process_cpu_time_ns_total" -> cpuSeconds = valueOf(sample) / 1e9;
                 case "meridian_stage_operations_total", "meridian_gateway_stage_operations_total" ->
                     operations += Math.round(valueOf(sample));
                 case "meridian_stage_seconds_total", "meridian_gateway_stage_seconds_total" -> {
@@ -37,7 +39,7 @@ public record Scrape(double startSeconds, StageTotals stages, Map<String, Long> 
                 default -> {}
             }
         }
-        return new Scrape(startSeconds, new StageTotals(operations, seconds), viewChanges);
+        return new Scrape(startSeconds, cpuSeconds, new StageTotals(operations, seconds), viewChanges);
     }
 
     private static double valueOf(Matcher sample) {
@@ -54,7 +56,7 @@ public record Scrape(double startSeconds, StageTotals stages, Map<String, Long> 
         if (startSeconds != earlier.startSeconds) return this;
         var changes = new TreeMap<>(viewChanges);
         changes.replaceAll((cause, count) -> count - earlier.viewChanges.getOrDefault(cause, 0L));
-        return new Scrape(startSeconds, stages.since(earlier.stages), changes);
+        return new Scrape(startSeconds, cpuSeconds - earlier.cpuSeconds, stages.since(earlier.stages), changes);
     }
 
     long allViewChanges() {

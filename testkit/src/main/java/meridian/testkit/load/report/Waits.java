@@ -12,17 +12,17 @@ public final class Waits implements Writable {
     private long unfinished;
     private long refused;
 
-    Waits(int significantDigits) {
+    public Waits(int significantDigits) {
         micros = new Histogram(significantDigits);
     }
 
-    void addFinished(long waitNanos) {
+    public void addFinished(long waitNanos) {
         micros.recordValue(Math.max(0, waitNanos) / 1000);
         maxNanos = Math.max(maxNanos, waitNanos);
     }
 
     /// It counts with the time that it had waited when the run gave up, so that it cannot improve a percentile.
-    void addUnfinished(long waitNanos) {
+    public void addUnfinished(long waitNanos) {
         addFinished(waitNanos);
         unfinished++;
     }

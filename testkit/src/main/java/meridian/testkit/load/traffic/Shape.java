@@ -30,4 +30,8 @@ public record Shape(
         if (!(skew >= 0 && skew < 1)) throw new IllegalArgumentException("the skew is from 0 to below 1");
         if (!(tinyBankRate >= 0)) throw new IllegalArgumentException("a rate cannot be negative");
     }
+
+    public Shape withoutTinyBank() {
+        return new Shape(banks, skew, declineShare, dominantBankShare, hotPayerShare, hotPayeeShare, 0);
+    }
 }
