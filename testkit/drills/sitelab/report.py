@@ -9,7 +9,8 @@ from .cpu import Sample
 SHOWN_BEFORE_S = 0.75
 SHOWN_AFTER_S = 2.5
 LEAST_CORES_SHOWN = 0.015
-TITLES = {"stages_ms": "stages, ms", "certificates": "certificates", "feeds": "feeds", "generator": "generator"}
+TITLES = {"stages_ms": "stages, ms", "certificates": "certificates", "feeds": "feeds", "generator": "generator",
+          "troubles": "left open or timed out"}
 
 
 @dataclass

@@ -35,6 +35,8 @@ public final class MessageLoad implements Load {
     /// A payee needs this long after the last payer has given up, to hear of what had just been paid.
     private static final long LAST_CREDITS_NANOS = 1_000_000_000;
 
+    /// When the run takes place.
+    ///
     /// @param startNanos the `System.nanoTime` at which the run starts
     /// @param startHeight the run's payments lie above it
     /// @param drainNanos how long after the period it waits for payments to end
@@ -60,7 +62,8 @@ public final class MessageLoad implements Load {
         this.gateways = gateways;
         this.tls = tls;
         var trace = new Trace(script.total());
-        scene = new Scene(script, spellings, trace, new Findings(), schedule.startNanos, schedule.startHeight);
+        scene = new Scene(
+                script, spellings, trace, new Findings(), new Causes(), schedule.startNanos, schedule.startHeight);
         audit = new Audit(scene);
     }
 
@@ -113,13 +116,14 @@ public final class MessageLoad implements Load {
 
     @Override
     public void write(Writer out) {
-        out.u64(cpuNanos).put(scene.findings()).put(scene.trace());
+        out.u64(cpuNanos).put(scene.findings()).put(scene.troubles()).put(scene.trace());
     }
 
     @Override
     public void addAll(Reader other) {
         cpuNanos += other.u64();
         scene.findings().addAll(other);
+        scene.troubles().addAll(other);
         scene.trace().addAll(other);
     }
 
@@ -145,6 +149,7 @@ public final class MessageLoad implements Load {
         }
         json.setAll(singles.toJson(banks));
         if (lines.offered() > 0) json.set("lines", lines.toJson(banks));
+        scene.troubles().addTo(json.putObject("troubles"));
         json.put("tls", tls != null);
         putGenerator(json.putObject("generator"), singles, lines);
         costs.addTo(json, banks, bank -> singles.servedAt(bank) + lines.servedAt(bank));

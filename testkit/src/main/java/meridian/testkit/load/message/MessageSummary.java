@@ -12,6 +12,7 @@ public final class MessageSummary {
     public static void print(JsonNode json, PrintWriter out) {
         printKind("Single payments", json, out);
         if (json.has("lines")) printKind("Lines of files", json.path("lines"), out);
+        if (!json.path("troubles").isEmpty()) out.println("Left open or timed out: " + json.path("troubles"));
         Report.printPlain(json, out);
         Breakdown.print(json, out);
         JsonNode gateways = json.path("gateways");

@@ -124,6 +124,7 @@ final class Payer implements BankSystem {
         long now = scene.nowNanos();
         boolean isLatest = attempt == call.sends && open.remove(call);
         int code = response == null ? 0 : response.status().code();
+        if (code != 200) scene.troubles().add(code == 0 ? "no_answer" : "http_" + code, call.message.count());
         if (response == null || code >= 500 || code == 401 || code == 403) {
             route.failed(link);
             boolean hasOther = !route.current().equals(link);
@@ -144,8 +145,13 @@ final class Payer implements BankSystem {
         }
         String pending = null;
         for (int i = 0; i < statuses.size(); i++) {
-            if (statuses.get(i).word().equals("PDNG")) pending = statuses.get(i).reason();
-            else note(call.message.first() + i, statuses.get(i), now);
+            Status status = statuses.get(i);
+            if (status.word().equals("PDNG")) {
+                pending = status.reason();
+                scene.troubles().add(pending, 1);
+            } else {
+                note(call.message.first() + i, status, now);
+            }
         }
         if (hasEnded(call)) open.remove(call);
         else if (isLatest && pending != null) retryPending(call, link, pending);
@@ -201,6 +207,7 @@ final class Payer implements BankSystem {
         }
         if (ending.equals(Ending.UNEXPLAINED) || place == 0)
             scene.wrong(payment, () -> "got a status that nothing explains: " + status.xml());
+        if (ending.kind() == Ending.Kind.TIMED_OUT) scene.troubles().add(status.reason(), 1);
         UUID id = status.id();
         trace.set(payment, Fact.STATUS_AT, now);
         trace.set(payment, Fact.STATUS, ending.number());

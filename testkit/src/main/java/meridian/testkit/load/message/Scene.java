@@ -9,7 +9,14 @@ import meridian.testkit.load.check.Findings;
 ///
 /// @param startNanos the `System.nanoTime` at which the run starts, which is the same moment on every host
 /// @param startHeight the run's payments lie above it
-record Scene(Script script, Spellings spellings, Trace trace, Findings findings, long startNanos, long startHeight) {
+record Scene(
+        Script script,
+        Spellings spellings,
+        Trace trace,
+        Findings findings,
+        Causes troubles,
+        long startNanos,
+        long startHeight) {
     /// Counted from the start of the run.
     long nowNanos() {
         return System.nanoTime() - startNanos;

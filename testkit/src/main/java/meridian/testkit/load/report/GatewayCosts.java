@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record GatewayCosts(List<Usage> processes, double seconds) {
     public static final GatewayCosts UNKNOWN = new GatewayCosts(List.of(), 0);
 
-    /// @param banks the names of those that the process serves, as writer or as spare
+    /// One process, with the names of the banks that it serves as writer or as spare.
     public record Usage(Set<String> banks, double cpuSeconds) {}
 
     /// The largest bank's figure is that of its processes, for the payments of all banks that share them.
