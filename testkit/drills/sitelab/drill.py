@@ -17,6 +17,7 @@ from .report import Run
 
 PATIENCE_S = 600
 LIE_PATIENCE_S = 5
+STATUS_PATIENCE_S = 5
 WATCH_EVERY_S = 0.1
 # The last sample is taken while the load still runs.
 LAST_SAMPLE_EARLY_S = 0.5
@@ -109,12 +110,21 @@ class Drill:
 
     def _kill_writer(self) -> None:
         """The first bank is the largest."""
-        writer = self._sites.deployment.gateways[0]
-        state = json.loads(self._sites.deployment.get(writer, "/v1/status") or "{}").get("state")
-        if state != "writing":
-            raise SystemExit(f"sites: {writer['name']} is no longer the writer of {writer['bank']}; its state is {state}")
-        self._sites.end(writer["name"], signal.SIGKILL)
-        self._note(f"{writer['name']} killed, the writer of {writer['bank']}")
+        deployment = self._sites.deployment
+        bank = deployment.gateways[0]["bank"]
+        states: dict[str, str | None] = {}
+
+        def has_writer() -> bool:
+            for gateway in deployment.gateways + deployment.spares:
+                if gateway["bank"] == bank:
+                    states[gateway["name"]] = json.loads(deployment.get(gateway, "/v1/status") or "{}").get("state")
+            return "writing" in states.values()
+
+        if not wait_for(has_writer, STATUS_PATIENCE_S, WATCH_EVERY_S):
+            raise SystemExit(f"sites: no gateway says that it is the writer of {bank}: {states}")
+        writer = next(name for name, state in states.items() if state == "writing")
+        self._sites.end(writer, signal.SIGKILL)
+        self._note(f"{writer} killed, the writer of {bank}")
 
     def _lie(self, liar: str) -> None:
         """It leaves the order as `meridian drill` does, whose start can outlast a turn on a busy machine."""
