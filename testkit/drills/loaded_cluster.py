@@ -77,6 +77,11 @@ class Deployment:
     def status(self, name):
         return json.loads(self.get(self.nodes[name], "/v1/status") or "null")
 
+    def writer_of(self, bank: str) -> str | None:
+        twins = [entry for entry in self.gateways + self.spares if entry["bank"] == bank]
+        states = {entry["name"]: json.loads(self.get(entry, "/v1/status") or "{}").get("state") for entry in twins}
+        return next((name for name, state in states.items() if state == "writing"), None)
+
     def is_current(self, name):
         status = self.status(name)
         return status is not None and status["catchup"]["current"] and status["certificate_age_ms"] < 500

@@ -112,17 +112,9 @@ class Drill:
         """The first bank is the largest."""
         deployment = self._sites.deployment
         bank = deployment.gateways[0]["bank"]
-        states: dict[str, str | None] = {}
-
-        def has_writer() -> bool:
-            for gateway in deployment.gateways + deployment.spares:
-                if gateway["bank"] == bank:
-                    states[gateway["name"]] = json.loads(deployment.get(gateway, "/v1/status") or "{}").get("state")
-            return "writing" in states.values()
-
-        if not wait_for(has_writer, STATUS_PATIENCE_S, WATCH_EVERY_S):
-            raise SystemExit(f"sites: no gateway says that it is the writer of {bank}: {states}")
-        writer = next(name for name, state in states.items() if state == "writing")
+        wait_for(lambda: deployment.writer_of(bank), STATUS_PATIENCE_S, WATCH_EVERY_S)
+        if not (writer := deployment.writer_of(bank)):
+            raise SystemExit(f"sites: no gateway says that it is the writer of {bank}")
         self._sites.end(writer, signal.SIGKILL)
         self._note(f"{writer} killed, the writer of {bank}")
 
