@@ -21,6 +21,7 @@ import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Investigation;
+import meridian.gateway.iso.NotTaken;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Posted;
@@ -160,30 +161,13 @@ final class MessageRoutes {
     private static CompletionStage<Response> judge(Call call, List<SystemVerdict> verdicts) {
         Duration timeout = call.writeTimeout();
         return call.answer(inTime(exchange(call).judge(verdicts, timeout), timeout), statuses -> {
-            if (statuses.stream().anyMatch(each -> each.id() != null))
+            if (statuses.stream().anyMatch(each -> NotTaken.in(each).isEmpty()))
                 return IsoRoutes.report(List.of(), statuses.stream());
-            throw notTaken(statuses.getFirst().verdict().detail());
+            NotTaken why = NotTaken.in(statuses.getFirst()).orElseThrow();
+            String advice = statuses.getFirst().notes().getFirst();
+            if (why == NotTaken.UNAVAILABLE) throw new UnavailableException(advice);
+            throw new Invalid(why.httpStatus(), why.label(), advice + "; no verdict of this report was taken");
         });
-    }
-
-    private static RuntimeException notTaken(String reason) {
-        return switch (reason) {
-            case "unavailable" ->
-                new UnavailableException("the gateway cannot compare this verdict yet; send it again");
-            case "unknown_account" ->
-                new Invalid(
-                        reason,
-                        "OrgnlTxRef/CdtrAcct is neither the offer's account nor, by the directory, one of this bank's; the verdict was not taken");
-            case "missing_ref" ->
-                new Invalid(reason, "an acceptance gives its offer's 'ref' as AcctSvcrRef; the verdict was not taken");
-            case "unknown_bank" ->
-                new Invalid(reason, "InstgAgt or InstdAgt names no one bank of this ledger; the verdict was not taken");
-            default ->
-                new Invalid(
-                        404,
-                        reason,
-                        "this names no single payment in the inbox; give its 'ref' as AcctSvcrRef and nothing that differs from it, or ask by its 'ticket'");
-        };
     }
 
     private static CompletionStage<Response> inbox(Call call) {

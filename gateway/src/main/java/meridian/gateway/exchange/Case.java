@@ -182,9 +182,13 @@ final class Case {
     boolean fits(SystemVerdict verdict, Genesis genesis, Supplier<Router> router) {
         String ref = CaseNames.refIn(verdict);
         return (ref.isEmpty() || ref.equals(ticket.ref().toString()))
-                && verdict.hasIdentifiersOf(Kind.of(version), messageId, references, settlementDate)
+                && hasIdentifiersIn(verdict)
                 && verdict.particulars().mayHaveAmount(amount, genesis)
                 && verdict.hasPartiesOf(route, router);
+    }
+
+    boolean hasIdentifiersIn(SystemVerdict verdict) {
+        return verdict.hasIdentifiersOf(Kind.of(version), messageId, references, settlementDate);
     }
 
     boolean isAccepted() {

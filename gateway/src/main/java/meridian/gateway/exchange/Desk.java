@@ -431,10 +431,11 @@ final class Desk implements Credits.Listener {
         close(offer);
         names.ended(offer);
         if (fate.isCredit()) credits.keepGistOf(offer);
-        // Another of the bank's gateways may have handed out one that is only admitted here.
+        // Another of the bank's gateways may have handed out one that is only admitted here, and so its
+        // ticket may come.
         if (fate.isCredit() || (!offer.isAdmitted && !offer.isKnownToSystem())) return;
         credits.remember(fate);
-        if (!offer.needsNoVerdict()) outcomes.add(new Delivery.Ended(fate, offer.status()), offer.isKnownToSystem());
+        if (offer.isKnownToSystem()) outcomes.add(new Delivery.Ended(fate, offer.status()), true);
     }
 
     /// Frees what only an offer needs that can still be answered.

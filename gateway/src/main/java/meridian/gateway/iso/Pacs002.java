@@ -43,6 +43,21 @@ public final class Pacs002 {
             int index,
             String certificate,
             String payeeVerdict) {
+        public Entry saying(Verdict other, String note) {
+            return new Entry(
+                    id,
+                    messageId,
+                    messageType,
+                    original,
+                    other,
+                    List.of(note),
+                    servicerRef,
+                    height,
+                    index,
+                    certificate,
+                    payeeVerdict);
+        }
+
         /// For the payer's bank.
         static Entry of(Payment payment, Settlement settlement, String payeeVerdict) {
             return of(payment.message(), payment.transaction().references(), settlement, payeeVerdict, "");

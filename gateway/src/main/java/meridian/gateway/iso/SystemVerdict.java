@@ -3,7 +3,6 @@ package meridian.gateway.iso;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -12,46 +11,51 @@ import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
 
-/// What a bank's own system says, in a pacs.002, of a payment that is offered to it. Text that it leaves out is empty.
+/// What a bank's own system says, in a pacs.002, of a payment that is offered to it, or of a whole message.
+/// Text that it leaves out is empty.
 ///
 /// @param ref its `AcctSvcrRef`
-/// @param code the reason of a rejection, or empty if it accepts
+/// @param code the reason that it gives. A rejection always has one
 /// @param type its `OrgnlMsgNmId`
 /// @param date its `OrgnlTxRef/IntrBkSttlmDt`
 /// @param agents its `InstgAgt` and `InstdAgt`, as far as it gives them
+/// @param groupSize the most transactions that a group's status speaks for, or [#NO_GROUP]
+/// @param fault why it cannot be read, or empty
 public record SystemVerdict(
         String ref,
         String messageId,
         References references,
+        Stance stance,
         String code,
         String type,
         String date,
         List<Agent> agents,
-        Particulars particulars) {
+        Particulars particulars,
+        int groupSize,
+        String fault) {
     public static final String TYPE = "pacs.002";
 
-    private static final String REPORT = "FIToFIPmtStsRpt";
-    private static final Set<String> ACCEPTING = Set.of("ACCP", "ACTC", "ACSP", "ACWP", "ACSC", "ACCC");
-    private static final String NO_REASON_GIVEN = "MS03";
+    static final int NO_GROUP = -1;
 
-    /// One for each `TxInfAndSts`, or with none for each `OrgnlGrpInfAndSts`.
+    /// For each report, one for each `TxInfAndSts` and then one for each group's status.
     ///
-    /// @throws Invalid naming the cause
+    /// @throws Invalid if it has neither
     public static List<SystemVerdict> allIn(Element message) {
+        String root = Kind.VERDICT.root;
         var verdicts = new ArrayList<SystemVerdict>();
-        for (Element report : message.name().equals(REPORT) ? List.of(message) : message.at(REPORT)) {
-            List<Element> groups = report.at("OrgnlGrpInfAndSts");
-            Element header = report.holding(report.at("GrpHdr"));
-            List<Element> transactions = report.at("TxInfAndSts");
-            for (Element each : transactions.isEmpty() ? groups : transactions)
-                verdicts.add(of(each, groups.size() == 1 ? groups.getFirst() : each, header));
-        }
-        if (verdicts.isEmpty()) throw malformed("the pacs.002 has no TxInfAndSts");
+        for (Element report : message.name().equals(root) ? List.of(message) : message.at(root))
+            verdicts.addAll(new VerdictReader(report).all());
+        if (verdicts.isEmpty()) throw Pacs008.malformed(null, "the pacs.002 has no TxInfAndSts");
         return verdicts;
     }
 
-    public boolean accepts() {
-        return code.isEmpty();
+    public boolean isOfGroup() {
+        return groupSize != NO_GROUP;
+    }
+
+    /// A yes that gives a reason objects to itself.
+    public boolean objects() {
+        return stance.objects() || !code.isEmpty();
     }
 
     /// Whether each agent and the debtor's account, as far as it gives them, are those of an offer. Systems differ
@@ -102,28 +106,6 @@ public record SystemVerdict(
         return particulars.creditor().repeatsAccountOf(offer.creditor());
     }
 
-    private static SystemVerdict of(Element said, Element group, Element header) {
-        Element original = said.id("OrgnlGrpInf", "OrgnlMsgId").isEmpty()
-                ? group
-                : said.at("OrgnlGrpInf").getFirst();
-        String status = said.text("TxSts").isEmpty() ? group.text("GrpSts") : said.text("TxSts");
-        if (!ACCEPTING.contains(status) && !status.equals(Verdict.REJECTED))
-            throw malformed("a verdict's TxSts is ACCP or RJCT");
-        Particulars particulars = Particulars.in(said);
-        particulars.requirePlainAmounts();
-        return new SystemVerdict(
-                said.id("AcctSvcrRef"),
-                original.id("OrgnlMsgId"),
-                Original.referencesIn(said),
-                ACCEPTING.contains(status) ? "" : codeIn(said.at("StsRsnInf").isEmpty() ? group : said),
-                original.id("OrgnlMsgNmId"),
-                MessageReader.dayOf(said.text("OrgnlTxRef", "IntrBkSttlmDt")),
-                Stream.of("InstgAgt", "InstdAgt")
-                        .flatMap(role -> RouteTerms.settlingAgent(said, header, role).stream())
-                        .toList(),
-                particulars);
-    }
-
     /// Whether each identifier that it gives, other than a `ref`, is that of an offer.
     public boolean hasIdentifiersOf(Kind kind, String offersMessageId, References offer, String settlementDate) {
         return kind.mayBe(type)
@@ -147,20 +129,5 @@ public record SystemVerdict(
     /// An identifier as it is compared. Empty if it only fills the place of one.
     public static String nameIn(String identifier) {
         return Identity.nameIn(identifier);
-    }
-
-    /// The ledger has room for the first reason, in four characters.
-    private static String codeIn(Element said) {
-        List<Element> reasons = said.at("StsRsnInf", "Rsn");
-        if (reasons.isEmpty()) return NO_REASON_GIVEN;
-        String code = reasons.getFirst().text("Cd");
-        String own = reasons.getFirst().text("Prtry");
-        if (code.isEmpty()) return Seal.isCode(own) ? own : Verdict.SEE_DETAIL;
-        if (!Seal.isCode(code)) throw malformed("StsRsnInf/Rsn/Cd is up to four capitals and digits, such as AC04");
-        return code;
-    }
-
-    private static Invalid malformed(String cause) {
-        return Pacs008.malformed(null, cause);
     }
 }

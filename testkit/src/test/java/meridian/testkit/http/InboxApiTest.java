@@ -171,7 +171,9 @@ class InboxApiTest extends MessagesOverHttp {
         assertEquals(
                 List.of("ACSC"),
                 statusesWithReasons(post("B01", "/v1/pacs.008", sent).text()));
-        assertEquals(List.of("ACSC"), send("B02", verdict(id, "RJCT", "")));
+        assertEquals(
+                "already_accepted",
+                post("B02", "/v1/messages", verdict(id, "RJCT", "")).field("reason"));
         assertEquals("1012.50", balance("B02-1"));
         String spoiled = new StringBuilder(Json.text(offer, "ticket"))
                 .replace(36, 68, "0".repeat(32))
@@ -389,7 +391,7 @@ class InboxApiTest extends MessagesOverHttp {
                 "{}",
                 "400 malformed_message",
                 verdict(randomUUID(), "PDNG", ""),
-                "400 malformed_message",
+                "400 not_a_verdict",
                 verdict(randomUUID(), "RJCT", "<StsRsnInf><Rsn><Cd>no way</Cd></Rsn></StsRsnInf>"),
                 "400 malformed_message",
                 verdict(randomUUID(), "ACCP", ""),
