@@ -2,9 +2,11 @@ package meridian.gateway.exchange;
 
 import java.util.List;
 import java.util.UUID;
+import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Seal;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,15 @@ public sealed interface Delivery {
 
     /// The final outcome of a payment.
     record Ended(Fate fate, Pacs002.Entry status) implements Delivery {
+        /// Whether it is, or with a short seal may be, the credit of a return or a pacs.009.
+        boolean hasMessage() {
+            if (!fate.isCredit()) return false;
+            if (fate.seal().isLongSeal()) return IdentifierCheck.announcesMessage(fate.seal());
+            return status.messageType().isEmpty()
+                    ? Seal.mayBeOfReturn(fate.id(), fate.seal())
+                    : Kind.BANK_TRANSFER.mayBe(status.messageType());
+        }
+
         /// Where the message itself is not at hand.
         static Ended of(Fate fate) {
             return new Ended(

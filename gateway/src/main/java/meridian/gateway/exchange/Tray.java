@@ -18,8 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import meridian.protocol.port.Loop;
 
 /// What waits for the bank's system, and the polls that wait for it. An answer to a poll can be lost, so an offer is
-/// handed out again until it has a verdict, and anything else until its page is acknowledged. Whoever adds bounds what
-/// it adds. It belongs to the exchange's loop.
+/// handed out again until it has a verdict, and anything else until its page is acknowledged. The outcome of a return
+/// or
+/// a pacs.009 waits for its message. Whoever adds bounds what it adds. It belongs to the exchange's loop.
 public final class Tray {
     /// Each page costs a call, and its verdicts another, so what arrives gathers for this long after one.
     private static final long GATHERING_NANOS = 5_000_000;
@@ -30,6 +31,9 @@ public final class Tray {
     /// The last one repeats.
     private static final List<Duration> PAUSES =
             List.of(Duration.ofSeconds(3), Duration.ofSeconds(15), Duration.ofSeconds(30));
+
+    /// A credit is told without its message after this time, since another gateway may have handed that out.
+    private static final Duration WAIT_FOR_MESSAGE = Duration.ofSeconds(10);
 
     private static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MAX_POLLS = 256;
@@ -90,6 +94,9 @@ public final class Tray {
     private final Loop loop;
     private final long originNanos;
     private final Map<Key, Slot> slots = new HashMap<>();
+    /// The messages of credits, by each credit's ref.
+    private final Map<Ticket.Ref, Slot> messages = new HashMap<>();
+
     private final SequencedMap<Lane, SequencedSet<Slot>> due = new LinkedHashMap<>();
     private final NavigableSet<Slot> resting =
             new TreeSet<>(Comparator.<Slot>comparingLong(slot -> slot.dueNanos).thenComparingLong(slot -> slot.number));
@@ -114,7 +121,11 @@ public final class Tray {
     }
 
     void add(Ticket.Ref ref, Delivery.Told notice, Runnable onTaken) {
-        add(new Slot(new Key(Pile.NOTICES, ref), notice.from(), notice, onTaken));
+        var slot = new Slot(new Key(Pile.NOTICES, ref), notice.from(), notice, onTaken);
+        add(slot);
+        if (notice.credit() == null) return;
+        messages.put(notice.ref(), slot);
+        planOutcome(notice.ref(), Duration.ZERO);
     }
 
     /// False if that outcome is here already.
@@ -122,7 +133,21 @@ public final class Tray {
         var key = new Key(Pile.OUTCOMES, outcome.fate().ref());
         if (slots.containsKey(key)) return false;
         add(new Slot(key, outcome.fate().payer(), outcome, onTaken));
+        if (outcome.hasMessage() || messages.containsKey(key.ref)) planOutcome(key.ref, WAIT_FOR_MESSAGE);
         return true;
+    }
+
+    /// Keeps a credit's first handing behind its message, which a lost page must repeat first.
+    ///
+    /// @param otherwise how long it waits if its message is not here
+    private void planOutcome(Ticket.Ref credit, Duration otherwise) {
+        Slot outcome = slots.get(new Key(Pile.OUTCOMES, credit));
+        if (outcome == null || outcome.handings > 0) return;
+        unqueue(outcome);
+        Slot message = messages.get(credit);
+        if (message != null && message.handings == 0) return;
+        outcome.dueNanos = message == null ? now() + otherwise.toNanos() : message.dueNanos;
+        resting.add(outcome);
     }
 
     void withdraw(Ticket.Ref offer) {
@@ -173,7 +198,14 @@ public final class Tray {
 
     private void remove(Key key) {
         Slot slot = slots.remove(key);
-        if (slot == null || resting.remove(slot)) return;
+        if (slot == null) return;
+        unqueue(slot);
+        if (slot.delivery instanceof Delivery.Told told && messages.remove(told.ref(), slot))
+            planOutcome(told.ref(), Duration.ZERO);
+    }
+
+    private void unqueue(Slot slot) {
+        if (resting.remove(slot)) return;
         due.computeIfPresent(slot.lane(), (_, lane) -> lane.remove(slot) && lane.isEmpty() ? null : lane);
     }
 
@@ -231,6 +263,7 @@ public final class Tray {
         slot.pollsBefore = polled;
         slot.dueNanos = now() + pause.toNanos();
         resting.add(slot);
+        if (slot.handings == 1 && slot.delivery instanceof Delivery.Told told) planOutcome(told.ref(), Duration.ZERO);
     }
 
     private long now() {
