@@ -26,7 +26,8 @@ public record Return(
         Original original,
         ReturnParties parties,
         Hash contentByUetr) {
-    /// In a report, before the id of a return's text if that points to another. A proof needs its receipt too.
+    /// In a rejection's report, before the id of a return's text if that points to another. A proof needs its receipt
+    /// too.
     public static final String POINTER_NOTE = "pointed to by ";
 
     /// The payment that a bank was credited.
@@ -132,11 +133,19 @@ public record Return(
         if (offer != null || IdentifierCheck.isIn(seal)) {
             if (!hasNamesOf(offer) || !hasItsMessageId(credit, seal, offer)) return Obstacle.CONFLICTING_IDENTIFIERS;
         } else if (!original.hasOnlyIdentifiersOf(
-                credit.id, seal, translator.payers().genesis().roster())) {
+                        credit.id, seal, translator.payers().genesis().roster())
+                || mayMisquoteTheType(credit, seal)) {
             return Obstacle.IDENTIFIERS_NOT_COMPARED;
         }
         return parties.asInOffer(offer, credit, translator)
                 .doubtAbout(credit, offer, original.id() == null && original.hasTxId(), translator);
+    }
+
+    /// A short seal does not show the type. But between two banks only a pacs.008 is paid without an acceptance.
+    private boolean mayMisquoteTheType(Credit credit, Reference seal) {
+        if (!IdentifierCheck.givesAType(original) || Seal.keyIdOf(seal).isEmpty()) return false;
+        boolean isPayment = !Seal.isAccepted(seal) && credit.from.bank() != credit.to.bank();
+        return !isPayment || !Kind.PAYMENT.mayBe(original.type());
     }
 
     private boolean hasNamesOf(@Nullable Gist offer) {
@@ -181,6 +190,6 @@ public record Return(
                 new References(name, quoted.endToEnd(), name, quoted.uetr()),
                 settlement,
                 "",
-                settlement.id().equals(id) ? "" : POINTER_NOTE + id);
+                settlement.id().equals(id) || !Verdict.of(settlement.answer()).isRejection() ? "" : POINTER_NOTE + id);
     }
 }

@@ -81,6 +81,24 @@ class ShortSealsApiTest extends SealsApiTest {
     }
 
     @Test
+    void aReturnIsNotPaidIfItMayMisquoteTheType() throws Exception {
+        UUID unasked = pay(randomUUID(), "B03-41", "B02-41", "5");
+        UUID accepted = randomUUID();
+        assertEquals("ACSC", send("B03", pacs009(accepted, "B03-41")));
+        wipeTheGateway();
+
+        assertEquals("PDNG identifiers_not_compared", returnAs("pacs.009.001.08", unasked));
+        assertEquals("PDNG identifiers_not_compared", returnAs("pacs.008.001.08", accepted));
+        assertEquals("ACSC", returnAs("pacs.008.001.08", unasked));
+        assertEquals("ACSC", returnAs("NOTPROVIDED", accepted));
+    }
+
+    private String returnAs(String type, UUID payment) throws Exception {
+        String quoted = tag("OrgnlGrpInf", tag("OrgnlMsgId", "NOTPROVIDED") + tag("OrgnlMsgNmId", type));
+        return send("B02", pacs004("M", part("R", quoted + quote(payment), "1")));
+    }
+
+    @Test
     void aReturnIsPaidByTheIdentifiersThatGaveItsPaymentItsId() throws Exception {
         String sent = withoutUetr(withBothNames(randomUUID(), "T-37", 37, "37"));
         assertEquals("ACSC", sendUnasked("B03", sent));
