@@ -223,6 +223,22 @@ class RefsTest {
         assertEquals(List.of("ACSC 5"), banks.take(banks.payee));
     }
 
+    /// The resend has the other form of ref. Its payee has restarted, and so cannot know that it has seen this offer.
+    @Test
+    @KnownBug("two refs")
+    void soDoesOneThatIsStampedAfterTheSwitch() {
+        String xml = lastingOffer();
+        Ticket first = offer(xml);
+        banks.payer.kill();
+        switchRules();
+        banks.restart(banks.payee);
+        banks.payer.start();
+        consortium.awaitService();
+        Ticket second = offer(xml);
+
+        promise(() -> assertEquals(first.ref(), second.ref(), "one payment has two refs"));
+    }
+
     /// Its system could otherwise take the rejection for that of a later copy.
     @Test
     void aPayeeHearsNothingOfAShortRefThatComesOverAMinuteAfterTheSwitch() {
