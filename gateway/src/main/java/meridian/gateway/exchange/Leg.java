@@ -95,13 +95,17 @@ record Leg(
         return new Leg(payer, id, payee, amount, from, to, verdict, place, isSealed, why);
     }
 
+    boolean hasDerivedId() {
+        return id.version() == DERIVED;
+    }
+
     boolean isPaid() {
         return to != null;
     }
 
     /// Two transactions with a UETR each are two payments.
     boolean mayBeCopiedBy(Leg paid) {
-        return (amount == 0 || amount == paid.amount) && (id.version() == DERIVED || paid.id.version() == DERIVED);
+        return (amount == 0 || amount == paid.amount) && (hasDerivedId() || paid.hasDerivedId());
     }
 
     /// A bank uses an id once.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.client.Reasons;
 import meridian.client.core.Gateway;
@@ -17,6 +18,7 @@ import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
@@ -27,7 +29,6 @@ import meridian.gateway.iso.Verdict;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
-import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /// Answers a bank's pacs.028. It gathers every [Leg] that a request may mean, settled or on offer, and gives a final
@@ -43,27 +44,86 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
     /// Pending: the only payment that fits went the other way.
     private static final String OTHER_DIRECTION = "other_direction";
 
+    private static final Sides EITHER_WAY = new Sides(Sides.ANY, true, true, false, true);
+
     /// Any thread may call it. It fails as a [Gateway]'s read does.
     CompletableFuture<Pacs002.Entry> of(
             StatusRequest request, Settler settler, Translator translator, Duration timeout) {
         if (!request.isAboutMoney()) return completedFuture(request.pending(null, NOT_A_PAYMENT));
-        Roster founders = gateway.genesis().roster();
-        Original subject = request.subject(founders);
-        UUID id = subject.ids(founders).stream().findFirst().orElse(null);
+        Original subject = request.subject(gateway.genesis().roster());
+        UUID id = subject == null ? null : idOf(subject);
         Sides sides = request.sidesAt(gateway.bank(), translator);
         if (sides == null) return completedFuture(request.pending(id, Obstacle.UNKNOWN_BANK.label()));
-        var search = new Search(request, id, sides, settler, translator, timeout);
-        return originals
-                .legsOf(subject, search::settledUnder, timeout)
-                .thenCompose(search::withOpenOffers)
-                .thenCombineAsync(search.announcement(), search::answer, settler.executor())
+        var question = new Question(request, sides, settler, translator, timeout);
+        return orElse(
+                        subject == null ? nothing() : about(subject, question),
+                        () -> request.isAbout(Kind.RETURN) ? aboutWhatItQuotes(question) : nothing())
+                .thenApply(found -> found.orElseGet(() -> request.pending(id, request.whyUnsettled())))
                 .exceptionallyCompose(failure -> Settler.whyStillOpen(failure)
                         .map(reason -> completedFuture(request.pending(id, reason)))
                         .orElseGet(() -> failedFuture(failure)));
     }
 
+    private record Question(
+            StatusRequest request, Sides sides, Settler settler, Translator translator, Duration timeout) {}
+
+    /// Empty only if this bank has no such payment in either direction.
+    private CompletableFuture<Optional<Pacs002.Entry>> about(Original subject, Question question) {
+        var search = new Search(question, subject, question.sides);
+        return orElse(
+                search.legs()
+                        .thenCompose(search::withOpenOffers)
+                        .thenCombineAsync(search.announcement(), search::answer, question.settler.executor()),
+                () -> new Search(question, subject, EITHER_WAY)
+                        .legs()
+                        .thenApplyAsync(search::answerElsewhere, question.settler.executor()));
+    }
+
+    /// For a return that its payment's id does not find. The request may give its payment's place, or the return's
+    /// own id or place.
+    private CompletableFuture<Optional<Pacs002.Entry>> aboutWhatItQuotes(Question question) {
+        StatusRequest request = question.request;
+        return new Search(question, request.idAndPlace(), EITHER_WAY).legs().thenCompose(legs -> {
+            CompletableFuture<Optional<Pacs002.Entry>> found = nothing();
+            if (request.original().id() == null && !legs.isEmpty())
+                found = about(request.returnOf(legs.getFirst().id()), question);
+            for (Leg leg : legs) found = orElse(found, () -> aboutIfItIsAReturn(leg, question));
+            return found;
+        });
+    }
+
+    /// Only a paid return's long seal tells it from a payment with no UETR.
+    private CompletableFuture<Optional<Pacs002.Entry>> aboutIfItIsAReturn(Leg leg, Question question) {
+        if (!leg.hasDerivedId() || !leg.isSealed()) return nothing();
+        var unsure = completedFuture(Optional.of(question.request.pending(leg.id(), Settlement.CONTENT_NOT_COMPARED)));
+        if (!leg.isPaid()) return unsure;
+        return gateway.receiptAt(leg.place().height(), leg.place().index(), question.timeout)
+                .thenCompose(receipt -> {
+                    if (!(receipt.operation() instanceof Operation.Transfer paid)) return nothing();
+                    if (IdentifierCheck.isOfReturn(paid.reference()))
+                        return about(question.request.returnUnder(leg.id()), question);
+                    return !paid.reference().isLongSeal() && Seal.isAccepted(paid.reference()) ? unsure : nothing();
+                });
+    }
+
+    private @Nullable UUID idOf(Original subject) {
+        return subject.ids(gateway.genesis().roster()).stream().findFirst().orElse(null);
+    }
+
+    private static CompletableFuture<Optional<Pacs002.Entry>> nothing() {
+        return completedFuture(Optional.empty());
+    }
+
+    private static CompletableFuture<Optional<Pacs002.Entry>> orElse(
+            CompletableFuture<Optional<Pacs002.Entry>> first,
+            Supplier<CompletableFuture<Optional<Pacs002.Entry>>> second) {
+        return first.thenCompose(found -> found.isPresent() ? completedFuture(found) : second.get());
+    }
+
     private final class Search {
+        private final Question question;
         private final StatusRequest request;
+        private final Original subject;
         private final @Nullable UUID id;
         private final Sides sides;
         private final Settler settler;
@@ -71,19 +131,19 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
         private final Duration timeout;
         private final int bank = gateway.bank();
 
-        Search(
-                StatusRequest request,
-                @Nullable UUID id,
-                Sides sides,
-                Settler settler,
-                Translator translator,
-                Duration timeout) {
-            this.request = request;
-            this.id = id;
+        Search(Question question, Original subject, Sides sides) {
+            this.question = question;
+            this.subject = subject;
             this.sides = sides;
-            this.settler = settler;
-            this.translator = translator;
-            this.timeout = timeout;
+            id = idOf(subject);
+            request = question.request;
+            settler = question.settler;
+            translator = question.translator;
+            timeout = question.timeout;
+        }
+
+        CompletableFuture<List<Leg>> legs() {
+            return originals.legsOf(subject, this::settledUnder, timeout);
         }
 
         CompletableFuture<List<Leg>> settledUnder(List<UUID> ids, boolean isTxId) {
@@ -139,7 +199,7 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
         /// gateways. So that offer gets the time to come here too.
         CompletableFuture<List<Leg>> withOpenOffers(List<Leg> settled) {
             UUID under = id;
-            if (under == null || request.original().placeInLedger().isPresent()) return completedFuture(settled);
+            if (under == null || subject.placeInLedger().isPresent()) return completedFuture(settled);
             boolean isInDoubt = sides.mayBeOthers()
                     && settled.size() == 1
                     && settled.getFirst().payee() < 0;
@@ -167,32 +227,57 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
                     : sides.mayBeOthers() && (isAny || leg.payer() == sides.other())));
         }
 
-        Pacs002.Entry answer(List<Leg> found, List<Leg> announcement) {
+        /// By the legs that are not between the request's banks in its direction. A leg with a third bank is another
+        /// payment, unless it has used the very id that this bank asks about as its own.
+        Optional<Pacs002.Entry> answerElsewhere(List<Leg> legs) {
+            boolean isAny = sides.other() == Sides.ANY || sides.other() == bank;
+            for (Leg leg : legs) {
+                boolean isOwn = leg.payer() == bank;
+                if (leg.payee() < 0) continue;
+                if (isOwn && sides.mayBeOwn() && sides.meansOwn())
+                    return Optional.of(request.pending(id, Obstacle.CONFLICTING_IDENTIFIERS.label()));
+                int other = isOwn ? leg.payee() : leg.payer();
+                boolean hasItsPlace = subject.placeInLedger().equals(Optional.of(leg.place()));
+                if (!isAny && other != sides.other()) {
+                    if (hasItsPlace) return Optional.of(request.pending(id, Obstacle.CONFLICTING_IDENTIFIERS.label()));
+                } else if (hasItsPlace || request.quotesAgentsOf(leg.payer(), leg.payee(), translator)) {
+                    var itsWay = new Search(question, subject, new Sides(other, isOwn, !isOwn, false, isOwn));
+                    return itsWay.answer(itsWay.between(legs.stream()), List.of());
+                } else if (legs.stream()
+                        .noneMatch(later -> request.quotesAgentsOf(later.payer(), later.payee(), translator))) {
+                    return Optional.of(request.pending(id, OTHER_DIRECTION));
+                }
+            }
+            return Optional.empty();
+        }
+
+        Optional<Pacs002.Entry> answer(List<Leg> found, List<Leg> announcement) {
             List<Leg> legs = Stream.concat(
                             found.stream(),
                             announcement.stream()
                                     .filter(_ -> found.isEmpty()
                                             || request.isAbout(Kind.PAYMENT)
-                                            || request.original()
-                                                    .placeInLedger()
-                                                    .isPresent())
-                                    .filter(leg -> request.original().placeInLedger().stream()
-                                            .allMatch(leg.place()::equals)))
+                                            || subject.placeInLedger().isPresent())
+                                    .filter(leg ->
+                                            subject.placeInLedger().stream().allMatch(leg.place()::equals)))
                     .toList();
+            return legs.isEmpty() ? Optional.empty() : Optional.of(choose(legs, found, announcement));
+        }
+
+        private Pacs002.Entry choose(List<Leg> legs, List<Leg> found, List<Leg> announcement) {
             List<Leg> fitting = legs.stream().filter(leg -> whyNot(leg) == null).toList();
-            if (legs.isEmpty()) return request.pending(id, request.whyUnsettled());
             if (fitting.isEmpty()) return request.pending(id, requireNonNull(whyNot(legs.getFirst())));
             if (sides.hasStranger() && fitting.stream().anyMatch(leg -> leg.payer() != bank))
                 return request.pending(id, Obstacle.UNKNOWN_BANK.label());
             Leg leg = fitting.getFirst();
             boolean mayMeanCover = announcement.contains(leg)
                     && !request.isAbout(Kind.PAYMENT)
-                    && request.original().placeInLedger().isEmpty();
+                    && subject.placeInLedger().isEmpty();
             boolean isCut = legs.stream().anyMatch(each -> each.doubt() == Obstacle.AMBIGUOUS_ORIGINAL);
             if (fitting.size() > 1 || mayMeanCover || isCut)
                 return request.pending(id, Obstacle.AMBIGUOUS_ORIGINAL.label());
-            if (sides.isAgainst(leg.payer() == bank)
-                    && request.original().placeInLedger().isEmpty()) return request.pending(id, OTHER_DIRECTION);
+            if (sides.isAgainst(leg.payer() == bank) && subject.placeInLedger().isEmpty())
+                return request.pending(id, OTHER_DIRECTION);
             Verdict verdict = leg.verdict();
             if (!verdict.isRejection() || !request.mayLackUetr())
                 return request.answer(
@@ -217,8 +302,6 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
         /// message, so with such an id it counts only if the request says more of it.
         private @Nullable String whyNot(Leg leg) {
             if (leg.isForgotten()) return Reasons.ID_EXPIRED;
-            Original quoted = request.original();
-
             AccountId from = leg.from();
             Obstacle doubt = leg.doubt();
             if (doubt != null) return doubt.label();
@@ -228,11 +311,11 @@ record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, 
             boolean isOwnRejection = leg.payer() == bank && leg.verdict().isRejection() && !sides.mayBeOthers();
             if (leg.amount() > 0
                     && !isOwnRejection
-                    && !quoted.particulars().mayHaveAmount(leg.amount(), gateway.genesis()))
+                    && !subject.particulars().mayHaveAmount(leg.amount(), gateway.genesis()))
                 return Obstacle.OTHER_AMOUNT.label();
             boolean saysMore = !sides.mayBeOwn()
-                    || quoted.placeInLedger().isPresent()
-                    || !quoted.particulars().sums().isEmpty();
+                    || subject.placeInLedger().isPresent()
+                    || !subject.particulars().sums().isEmpty();
             boolean mayBeOfAMessage = leg.id().version() == 4 || leg.id().version() == 8;
             return leg.isSealed() || saysMore || !mayBeOfAMessage ? null : Settlement.CONTENT_NOT_COMPARED;
         }

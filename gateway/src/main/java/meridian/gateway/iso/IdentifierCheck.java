@@ -41,6 +41,11 @@ public final class IdentifierCheck {
                 && ByteBuffer.wrap(stored.bytes()).getShort(AT) < 0;
     }
 
+    /// Whether a transfer's reference shows that it is a return.
+    public static boolean isOfReturn(Reference stored) {
+        return isIn(stored) && ByteBuffer.wrap(stored.bytes()).getShort(AT) == OF_A_RETURN;
+    }
+
     /// Whether it gives anything that can be checked.
     public static boolean appliesTo(Original quoted) {
         return givesAType(quoted) || givesAName(quoted);
@@ -58,7 +63,7 @@ public final class IdentifierCheck {
     public static boolean allows(Original quoted, UUID id, Reference stored) {
         var bytes = ByteBuffer.wrap(stored.bytes());
         if (!isIn(stored)) return true;
-        if (givesAType(quoted) && bytes.getShort(AT) == OF_A_RETURN) return false;
+        if (givesAType(quoted) && isOfReturn(stored)) return false;
         if (givesAType(quoted) && Kind.BANK_TRANSFER.mayBe(quoted.type()) != (bytes.get(AT) < 0)) return false;
         bytes.position(AT);
         for (String name : namesIn(quoted.references())) {

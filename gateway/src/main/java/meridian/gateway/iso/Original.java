@@ -146,9 +146,16 @@ public record Original(
         return !Identity.nameIn(references.transaction()).isEmpty();
     }
 
-    /// The same with nothing but this id for a name, and its place.
-    Original under(UUID id) {
-        return new Original("", type, new References("", "", "", id.toString()), debtorAgent, "", place, particulars);
+    /// The same with nothing but this id, if one is given, and this place for names.
+    Original under(@Nullable UUID id, String otherPlace) {
+        return new Original(
+                "",
+                type,
+                new References("", "", "", Objects.toString(id, "")),
+                debtorAgent,
+                "",
+                otherPlace,
+                particulars);
     }
 
     /// The id of its return with this `RtrId`. With none, the return's `MsgId` stands in, as it does for a `TxId`.

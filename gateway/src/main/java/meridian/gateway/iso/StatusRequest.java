@@ -26,6 +26,9 @@ public record StatusRequest(
     /// Pending: likewise, or it has a UETR that the request leaves out, and may be paid.
     private static final String UNKNOWN_WITHOUT_UETR = "unknown_without_uetr";
 
+    /// Pending: no return is found, but one may be paid under a `RtrId` that the request leaves out.
+    private static final String UNKNOWN_WITHOUT_RETURN_ID = "unknown_without_return_id";
+
     /// Between which banks the payment is, by the request's agents.
     ///
     /// @param other the bank that is not the one that asks, or [#ANY]
@@ -53,12 +56,11 @@ public record StatusRequest(
         var requests = new ArrayList<StatusRequest>();
         for (Element each : message.at("TxInf")) {
             Optional<Agent> asking = RouteTerms.settlingAgent(each, header, "InstgAgt");
-            Original original = Original.in(each, group, asking.orElse(new Agent("", AgentKey.NAMED + bank, "")));
+            Optional<Agent> asked = RouteTerms.settlingAgent(each, header, "InstdAgt");
+            Original original =
+                    Original.in(each, group, asking.or(() -> asked).orElse(new Agent("", AgentKey.NAMED + bank, "")));
             original.particulars().requirePlainAmounts();
-            requests.add(new StatusRequest(
-                    original,
-                    asking.orElse(null),
-                    RouteTerms.settlingAgent(each, header, "InstdAgt").orElse(null)));
+            requests.add(new StatusRequest(original, asking.orElse(null), asked.orElse(null)));
         }
         return requests;
     }
@@ -73,19 +75,51 @@ public record StatusRequest(
         return !Identity.nameIn(original.type()).isEmpty() && kind.mayBe(original.type());
     }
 
-    /// What to look for. A return is quoted as its report has it.
+    /// What to look for first. Null for a return of which it gives only a place.
     ///
     /// @throws Invalid if it names nothing
-    public Original subject(Roster founders) {
+    public @Nullable Original subject(Roster founders) {
         if (!isAbout(Kind.RETURN)) {
             var _ = original.ids(founders);
             return original;
         }
-        if (original.id() == null)
-            throw Pacs008.malformed(null, "a return is asked for with its payment's OrgnlUETR; or send it again");
+        UUID payment = original.id();
+        if (payment != null) return original.under(idOfReturnOf(payment), original.place());
+        if (original.placeInLedger().isPresent()) return null;
+        throw Pacs008.malformed(
+                null,
+                "a return is asked for with its own or its payment's OrgnlUETR or OrgnlClrSysRef; or send it again");
+    }
+
+    /// Only the id and the place that it gives. For a return they may be its own, or its payment's.
+    public Original idAndPlace() {
+        return original.under(original.id(), original.place());
+    }
+
+    /// The return of this payment that it names, quoted as that return's report has it.
+    public Original returnOf(UUID payment) {
+        return original.under(idOfReturnOf(payment), "");
+    }
+
+    /// The return with this id. Beside a `RtrId` its place may be quoted for a return of that return, and so gives
+    /// no direction.
+    public Original returnUnder(UUID id) {
+        return original.under(id, nameOfReturn().isEmpty() ? original.place() : "");
+    }
+
+    private UUID idOfReturnOf(UUID payment) {
+        return Original.idOfReturn(payment.toString(), nameOfReturn(), original.messageId());
+    }
+
+    private String nameOfReturn() {
         References quoted = original.references();
-        String name = original.hasTxId() ? quoted.transaction() : quoted.instruction();
-        return original.under(original.idOfReturn(name, original.messageId(), founders));
+        return Identity.nameIn(original.hasTxId() ? quoted.transaction() : quoted.instruction());
+    }
+
+    /// Whether the payment's own agents say that it goes from the first bank to the second.
+    public boolean quotesAgentsOf(int payer, int payee, Translator translator) {
+        return bankOf(original.particulars().debtor(), translator) == payer
+                && bankOf(original.particulars().creditor(), translator) == payee;
     }
 
     /// Where a pacs.008 with its UETR was rejected, if that only announced a cover. Null if it can mean none.
@@ -143,6 +177,7 @@ public record StatusRequest(
 
     /// Of a payment that is not found.
     public String whyUnsettled() {
+        if (isAbout(Kind.RETURN) && nameOfReturn().isEmpty()) return UNKNOWN_WITHOUT_RETURN_ID;
         return mayLackUetr() ? UNKNOWN_WITHOUT_UETR : NOT_SETTLED;
     }
 
