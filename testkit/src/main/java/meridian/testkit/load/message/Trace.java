@@ -46,7 +46,7 @@ final class Trace implements Writable {
                 || size * Long.BYTES > Runtime.getRuntime().maxMemory() / 2) {
             throw new IllegalArgumentException(
                     "the record of %,d payments takes %,d MiB, and may have half of the heap; shorten the run"
-                            .formatted(payments, size * Long.BYTES >> 20));
+                            .formatted(payments, (size * Long.BYTES) >> 20));
         }
         cells = new long[(int) size];
     }
