@@ -82,7 +82,9 @@ final class Payer implements BankSystem {
         for (long at; due < payments.end() && (at = scene.script().dueNanos(due)) <= now; due++)
             trace.set(due, Fact.PAYER_LATE, now - at);
         resend(now);
-        for (Link link; sent < due && (link = route.choose(now)).isFree(); ) {
+        while (sent < due) {
+            Link link = route.choose(now);
+            if (!link.isFree()) break;
             Range message = scene.script().messageOf(sent);
             send(new Call(message), link);
             long waited = scene.nowNanos() - scene.script().dueNanos(sent);
