@@ -1,6 +1,6 @@
 package meridian.gateway.iso;
 
-import java.util.Set;
+import java.util.List;
 
 /// What each `TxSts` and `GrpSts` of the ISO 20022 external code sets means from a payee's system. The table in
 /// `docs/payments.md` is this one.
@@ -19,15 +19,15 @@ public enum Stance {
     /// Any other text, or none.
     UNKNOWN("");
 
-    private final Set<String> codes;
+    private final String codes;
 
     Stance(String codes) {
-        this.codes = Set.of(codes.split(" "));
+        this.codes = codes;
     }
 
     public static Stance of(String code) {
         for (Stance each : values()) {
-            if (each.codes.contains(code)) return each;
+            if (List.of(each.codes.split(" ", -1)).contains(code)) return each;
         }
         return UNKNOWN;
     }

@@ -100,9 +100,8 @@ class VerdictsApiTest extends FollowUpsOverHttp {
     void noOtherStatusPays() throws Exception {
         Bulk one = offer(1);
         var reasons = new HashMap<String, String>();
-        for (String code :
-                "RCVD ACTC PDNG PART PATC ACFC ACFW ACWC ACIS ACPD CPUC PRES RCVC RVCM RVMC RVNA RVNC RVNM".split(" "))
-            reasons.put(code, "400 not_a_verdict");
+        for (String code : "RCVD ACTC PDNG PART PATC ACFC ACFW ACWC ACIS ACPD CPUC PRES RCVC RVCM RVMC RVNA RVNC RVNM"
+                .split(" ", -1)) reasons.put(code, "400 not_a_verdict");
         for (String code : List.of("ACWP", "BLCK", "CANC")) reasons.put(code, "400 not_posted");
         for (String code : List.of("accp", "OK", "")) reasons.put(code, "400 unknown_status");
         for (var each : reasons.entrySet()) {
