@@ -174,7 +174,8 @@ public final class MessageLoad implements Load {
                 .put("late_max_ms", longest(late))
                 .put("held_p99_ms", highestP99(held))
                 .put("held_max_ms", longest(held));
-        GatewayCosts.putCpu(json, cpuNanos / 1e9, schedule.period.seconds(), singles.offered() + lines.offered());
+        GatewayCosts.putCpu(
+                json, cpuNanos / 1e9, schedule.period.seconds(), (double) (singles.offered() + lines.offered()));
     }
 
     private static double highestP99(List<Waits> kinds) {
