@@ -1,7 +1,10 @@
 package meridian.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
@@ -52,6 +55,18 @@ final class HalfClosingTls extends SslHandler {
                     .addListener(_ -> IoThreads.execute(context.channel().eventLoop(), () -> end(context)));
         } else {
             super.userEventTriggered(context, event);
+        }
+    }
+
+    /// A socket that is set to reset is in the middle of a body, and a goodbye would tell the caller that this is
+    /// whole.
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+        Channel channel = context.channel();
+        if (channel.isActive() && channel.config().getOption(ChannelOption.SO_LINGER) == 0) {
+            var _ = context.close(promise);
+        } else {
+            super.close(context, promise);
         }
     }
 

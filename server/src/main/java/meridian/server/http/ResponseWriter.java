@@ -56,6 +56,7 @@ final class ResponseWriter {
     private static final class Slot {
         final @Nullable Exchange exchange;
         Manner manner;
+        boolean isEndedByClosing;
 
         @Nullable
         Response response;
@@ -183,43 +184,46 @@ final class ResponseWriter {
         sendLast(slot, withHeaders(message, response, slot.manner));
     }
 
-    /// Without chunks, the end of the connection marks the end of the body.
+    /// Without chunks, the end of the connection marks the end of the body, and only a reset says that it is not
+    /// whole. So the socket is set to reset until the last byte is written, which outlasts even a kill.
     private void startStream(Slot slot, Response response, Response.Stream body) {
         streaming = true;
         var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
         if (slot.manner.isOld) slot.manner = slot.manner.last();
         else if (!slot.manner.headOnly) HttpUtil.setTransferEncodingChunked(head, true);
-        channel.write(withHeaders(head, response, slot.manner));
         boolean isWanted = !slot.manner.headOnly && channel.isActive();
+        slot.isEndedByClosing = isWanted && slot.manner.isOld;
+        if (slot.isEndedByClosing) resetAtTheEnd(true);
+        channel.write(withHeaders(head, response, slot.manner));
         PartyThreads.SPARE.execute(() -> runStream(slot, body, isWanted));
     }
 
     /// A body that nobody wants runs too, until its first write, so that it lets go of what it holds.
     private void runStream(Slot slot, Response.Stream body, boolean isWanted) {
+        boolean isWhole = false;
         try {
             var out = new ChunkedOutput(channel, idle, isWanted);
             body.writeTo(out);
             out.flush();
+            isWhole = true;
         } catch (IOException | RuntimeException e) {
-            if (isWanted) cutShort(slot, e);
+            if (isWanted) LOG.log(channel.isActive() ? Level.WARNING : Level.DEBUG, "a response was cut short", e);
         } finally {
-            IoThreads.execute(channel.eventLoop(), () -> {
-                sendLast(slot, LastHttpContent.EMPTY_LAST_CONTENT);
-                streaming = false;
-                sendReady();
-            });
+            boolean isCut = isWanted && !isWhole;
+            IoThreads.execute(channel.eventLoop(), () -> endStream(slot, isCut));
         }
     }
 
-    /// Only a reset tells a caller of HTTP/1.0 that it has not got the whole. The pipeline's first context closes the
-    /// socket itself, where TLS would first wait to say goodbye.
-    private void cutShort(Slot slot, Exception cause) {
-        LOG.log(channel.isActive() ? Level.WARNING : Level.DEBUG, "a response was cut short", cause);
-        IoThreads.execute(channel.eventLoop(), () -> {
-            if (!channel.isActive()) return;
-            if (slot.manner.isOld) channel.config().setOption(ChannelOption.SO_LINGER, 0);
-            channel.pipeline().firstContext().close();
-        });
+    private void endStream(Slot slot, boolean isCut) {
+        // The pipeline's first context closes the socket itself, where TLS would first wait to say goodbye.
+        if (isCut && channel.isActive()) channel.pipeline().firstContext().close();
+        sendLast(slot, LastHttpContent.EMPTY_LAST_CONTENT);
+        streaming = false;
+        sendReady();
+    }
+
+    private void resetAtTheEnd(boolean resets) {
+        if (channel.isActive()) channel.config().setOption(ChannelOption.SO_LINGER, resets ? 0 : -1);
     }
 
     private void sendLast(Slot slot, Object message) {
@@ -229,6 +233,7 @@ final class ResponseWriter {
             outstanding--;
             progressNanos = System.nanoTime();
             if (slot.exchange != null) slot.exchange.release();
+            if (written.isSuccess() && slot.isEndedByClosing) resetAtTheEnd(false);
             if (!written.isSuccess() || (closesWhenDone && outstanding == 0)) channel.close();
             else if (!slot.manner.keepAlive) IoThreads.execute(channel.eventLoop(), this::closeGently);
             onLeft.run();
