@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// A certificate chain and a key that are known to fit each other. TLS itself would find out only at each handshake,
 /// when the process has long started and taken its banks over.
 final class ServerIdentity {
-    private static final int MIN_RSA_BITS = 1024;
+    private static final int MIN_RSA_BITS = 2048;
 
     private final HttpSettings.Tls files;
     private final List<X509Certificate> chain;

@@ -3,6 +3,8 @@ package meridian.server.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -17,8 +19,10 @@ import java.util.Base64;
 import java.util.Date;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import meridian.server.process.NativeCiphers;
@@ -30,6 +34,7 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +80,61 @@ class ServerIdentityTest {
                     assertEquals(3, answers.split("paid", -1).length, answers);
                 }
             }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "RSA, TLS_CHACHA20_POLY1305_SHA256, true",
+        "RSA, TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256, true",
+        "secp256r1, TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, true",
+        "RSA, TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA, false",
+        "RSA, TLS_ECDHE_RSA_WITH_AES_256_CBC_SHA, false"
+    })
+    void onlyAuthenticatedCiphersServe(String kind, String suite, boolean serves) throws Exception {
+        KeyPair keys = generate(kind);
+        HttpSettings settings = settings(keys, keys.getPrivate());
+        try (var threads = new IoThreads("http", 1);
+                var _ = new HttpServer(threads, settings, new HttpLimits(1, 0, 16, 60_000), new Routes(Map.of()));
+                var socket = connect(settings)) {
+            socket.setEnabledCipherSuites(new String[] {suite});
+            if (serves) assertEquals(3, askTwiceAndHalfClose(socket).split("no_such_path", -1).length);
+            else assertThrows(SSLHandshakeException.class, socket::startHandshake);
+        }
+    }
+
+    @Test
+    void aShortRsaKeyIsRefused() throws Exception {
+        var generator = KeyPairGenerator.getInstance("RSA");
+        generator.initialize(1024);
+        KeyPair keys = generator.generateKeyPair();
+        assertRefused(settings(keys, keys.getPrivate()));
+    }
+
+    @Test
+    void aServerThatStopsWithinABodyOfHttp10SaysNoGoodbye() throws Exception {
+        KeyPair keys = generate("secp256r1");
+        HttpSettings settings = settings(keys, keys.getPrivate());
+        var rest = new Semaphore(0);
+        var routes = new Routes(Map.of());
+        routes.get(
+                "/",
+                Routes.Handler.immediate(_ -> Response.stream("text/plain", out -> {
+                    out.write('!');
+                    out.flush();
+                    rest.acquireUninterruptibly();
+                })));
+        try (var threads = new IoThreads("http", 1)) {
+            var server = new HttpServer(threads, settings, new HttpLimits(1, 0, 16, 60_000), routes);
+            try (var socket = connect(settings)) {
+                socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+                InputStream in = socket.getInputStream();
+                for (int next = 0; next != '!' && next >= 0; ) next = in.read();
+                server.close();
+                assertThrows(IOException.class, in::read);
+            }
+        } finally {
+            rest.release();
         }
     }
 
