@@ -33,6 +33,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /// A bucket of an S3-compatible server. Everything that the library would otherwise look up is given to it, so it
 /// contacts the endpoint and nothing else: no profile, proxy, metadata service or redirect applies.
@@ -60,14 +61,25 @@ final class BucketStore implements ObjectStore {
 
     @Override
     public void put(String name, long size, Supplier<InputStream> content) throws ObjectStoreException {
+        String md5 = md5Of(name, content);
         call(
                 "write",
                 name,
                 s3 -> s3.putObject(
                         request -> request.bucket(settings.bucket())
                                 .key(name)
+                                .contentMD5(md5)
                                 .overrideConfiguration(call -> call.apiCallTimeout(timeFor(size))),
                         RequestBody.fromContentProvider(content::get, size, "application/octet-stream")));
+    }
+
+    /// A bucket with Object Lock takes no upload without a checksum, and this is the one that every server knows.
+    private String md5Of(String name, Supplier<InputStream> content) throws ObjectStoreException {
+        try (InputStream bytes = content.get()) {
+            return Md5Utils.md5AsBase64(bytes);
+        } catch (IOException | RuntimeException e) {
+            throw new ObjectStoreException(describe("write", name, e.toString()), e);
+        }
     }
 
     @Override

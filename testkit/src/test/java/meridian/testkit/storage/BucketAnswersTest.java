@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
 import meridian.server.objects.StoreSettings;
@@ -51,6 +53,18 @@ class BucketAnswersTest {
         with(
                 (request, out) -> page(out, request.contains("continuation-token") ? entry("a/b") : more("next")),
                 store -> assertEquals(List.of("a/b"), store.list("a")));
+    }
+
+    @Test
+    void anUploadHasTheChecksumThatABucketWithObjectLockDemands() throws Exception {
+        var head = new AtomicReference<>("");
+        with(
+                (request, out) -> {
+                    head.set(request);
+                    answer(out, "");
+                },
+                store -> store.put("a/b", 3, () -> new ByteArrayInputStream("abc".getBytes(UTF_8))));
+        assertTrue(String.valueOf(head.get()).contains("Content-MD5: kAFQmDzST7DWlj99KOF/cg=="), head.get());
     }
 
     @Test
