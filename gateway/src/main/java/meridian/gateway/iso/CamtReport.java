@@ -91,10 +91,12 @@ public final class CamtReport implements Statement.Visitor {
 
     /// The same for the same contents, and another for any other, so that a receiver can drop duplicates by it.
     private String idOf(String name) {
-        String id = (kind == Kind.NOTIFICATION ? "N" : "")
-                + name
-                + (statement.edition() == 0 ? "" : "R" + statement.edition());
-        return id.length() <= MAX_ID_LENGTH ? id : Ids.compact(UUID.nameUUIDFromBytes(id.getBytes(UTF_8)));
+        String id = (kind == Kind.NOTIFICATION ? "N" : "") + name + "D" + date.replace("-", "");
+        String edition = statement.edition() == 0 ? "" : "R" + statement.edition();
+        int room = MAX_ID_LENGTH - edition.length();
+        if (id.length() <= room) return id + edition;
+        String digest = Ids.compact(UUID.nameUUIDFromBytes(id.getBytes(UTF_8)));
+        return digest.substring(0, Math.min(room, digest.length())) + edition;
     }
 
     @Override
@@ -103,7 +105,7 @@ public final class CamtReport implements Statement.Visitor {
         boolean isWholeDay = kind == Kind.STATEMENT;
         String period = isWholeDay ? Long.toString(day.number()) : day.firstHeight() + "-" + day.lastHeight();
         xml.newLine().open(kind.part).text("Id", idOf(period + "/" + account.bank() + "/" + account.number()));
-        if (isWholeDay) xml.text("ElctrncSeqNb", period);
+        // It has no ElctrncSeqNb: an account is left out on a day without entries, and a gap means a lost statement.
         xml.open("Acct")
                 .nested(ACCOUNT, identifier(account))
                 .text("Ccy", currency)

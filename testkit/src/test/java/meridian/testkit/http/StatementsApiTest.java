@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.UUID;
 import meridian.protocol.json.Json;
@@ -105,6 +106,17 @@ class StatementsApiTest {
         String quiet =
                 get("2/statement?format=camt.053&account=B01-9&date=2027-03-01").text();
         assertEquals(List.of("2027-03-01", "2027-03-01"), select(quiet, "camt.053.001.08", "//Bal", "Dt"));
+    }
+
+    @Test
+    void aStatementWithAnotherDateHasOtherIdsAndNoneHasANumberThatCouldSkip() throws Exception {
+        var ids = new HashSet<String>();
+        for (String date : List.of("2027-03-01", "2027-03-02", "2027-03-01")) {
+            String camt = get("3/statement?format=camt.053&date=" + date).text();
+            ids.addAll(select(camt, "camt.053.001.08", "//MsgId | //Stmt/Id", "."));
+            assertEquals(List.of(), select(camt, "camt.053.001.08", "//ElctrncSeqNb", "."));
+        }
+        assertEquals(6, ids.size(), "a message and two accounts, for each of two dates: " + ids);
     }
 
     @Test
