@@ -8,12 +8,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.TreeMap;
 import meridian.protocol.crypto.Hash;
@@ -24,7 +21,7 @@ import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
-/// Gives the rows of one directory file, and for a large one keeps an index that later processes only map. The index is
+/// Gives the rows of one directory file, and for a large one keeps an index for later processes. The index is
 /// a cache: it is built anew whenever it is missing or damaged, or the file has been touched.
 ///
 /// It holds the accounts' slots; a rest, with the checksums of their pages and the other rows; a checksum of that rest
@@ -49,8 +46,8 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
             return DirectoryReader.read(
                     file, isChanges, new AccountSlots(Arena.ofAuto().allocate(bytes, Long.BYTES)), roster);
         }
-        DirectoryRows beside = mapped(file.resolveSibling(name("")));
-        return beside != null ? beside : mapped(spareFolder.resolve(name("")));
+        DirectoryRows beside = opened(file.resolveSibling(name("")));
+        return beside != null ? beside : opened(spareFolder.resolve(name("")));
     }
 
     DirectoryRows rows(Roster roster) throws IOException {
@@ -80,11 +77,11 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
         try {
             try (var channel = FileChannel.open(partial, CREATE, TRUNCATE_EXISTING, READ, WRITE);
                     var arena = Arena.ofConfined()) {
-                // Slots are filled in no order, so in a mapped file each page would be written back many times.
+                // Slots are filled in no order, so in the file itself each page would be written back many times.
                 MemorySegment slots = arena.allocate(slotBytes, Long.BYTES);
                 var rest = new Writer();
                 DirectoryRows rows = DirectoryReader.read(file, isChanges, new AccountSlots(slots), roster);
-                CheckedSlots.writeChecksums(slots, rest);
+                CheckedSlots.writeChecksums(rows.accounts(), rest);
                 rows.writeRest(rest);
                 for (long at = 0; at < slotBytes; ) {
                     at += channel.write(slots.asSlice(at, Math.min(SMALL_BYTES, slotBytes - at))
@@ -103,23 +100,31 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
     }
 
     /// Null if there is no such index, or it is damaged, or not of the file as that is now.
-    private @Nullable DirectoryRows mapped(Path index) throws IOException {
-        MemorySegment all;
-        try (var channel = FileChannel.open(index)) {
-            all = channel.map(MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-        } catch (NoSuchFileException _) {
-            return null;
+    private @Nullable DirectoryRows opened(Path index) throws IOException {
+        if (!Files.exists(index)) return null;
+        var opened = new SharedFile(index);
+        DirectoryRows rows = null;
+        try {
+            rows = rowsIn(opened);
+        } catch (IOException _) {
+            // What cannot be read is built anew, like any other damage.
         }
-        long restEnd = all.byteSize() - TAIL_BYTES;
+        if (rows == null) opened.close();
+        return rows;
+    }
+
+    private @Nullable DirectoryRows rowsIn(SharedFile index) throws IOException {
+        long restEnd = index.size() - TAIL_BYTES;
         if (restEnd < 0) return null;
-        var tail = new Reader(all.asSlice(restEnd).toArray(ValueLayout.JAVA_BYTE));
+        var tail = new Reader(index.read(restEnd, TAIL_BYTES));
         Hash checksum = Hash.read(tail);
         long slotBytes = tail.i64();
-        if (slotBytes < 0 || slotBytes > restEnd || restEnd - slotBytes > 2 * Files.size(file)) return null;
-        byte[] rest = all.asSlice(slotBytes, restEnd - slotBytes).toArray(ValueLayout.JAVA_BYTE);
+        long mostRestBytes = Math.min(2 * Files.size(file), Integer.MAX_VALUE);
+        if (slotBytes < 0 || slotBytes > restEnd || restEnd - slotBytes > mostRestBytes) return null;
+        byte[] rest = index.read(slotBytes, (int) (restEnd - slotBytes));
         if (!checksum.equals(checksum(stamp(), slotBytes, rest))) return null;
         var in = new Reader(rest);
-        AccountSlots slots = CheckedSlots.read(all.asSlice(0, slotBytes), in);
+        AccountSlots slots = CheckedSlots.read(index, slotBytes, in);
         return slots == null ? null : DirectoryRows.readRest(slots, in);
     }
 

@@ -184,6 +184,26 @@ class DirectoryTest {
     }
 
     @Test
+    void anIndexThatIsEmptiedInUseFailsItsSearchesAndNotTheProcess() throws IOException {
+        Directory inUse = Directory.read(file, roster);
+        Files.write(index, new byte[0]);
+        assertThrows(UnavailableException.class, () -> inUse.accountWithIban(IBAN));
+        assertEquals(new AccountId(1, 7), Directory.read(file, roster).accountWithIban(IBAN));
+    }
+
+    @Test
+    void anInterruptedThreadLeavesTheIndexOpen() {
+        Directory inUse = Directory.read(file, roster);
+        Thread.currentThread().interrupt();
+        try {
+            assertEquals(new AccountId(1, 7), inUse.accountWithIban(IBAN));
+        } finally {
+            var _ = Thread.interrupted();
+        }
+        assertEquals(new AccountId(1, 7), inUse.accountWithIban(IBAN));
+    }
+
+    @Test
     void aReloadInTheMiddleOfAReplacementKeepsTheTable() throws IOException {
         var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
         directory.reload(roster);

@@ -1,0 +1,11 @@
+# A directory index that was cut short ended the gateway
+
+**How it showed.** After the index was emptied in place, the next pacs.008 ended the JVM with SIGBUS.
+
+**Cause.** The index was mapped, and the checksum of a page read the mapping directly.
+
+**Fix.** A search reads its page of 4 KiB into a buffer, and checks and searches that copy. A short or unreadable file is damage like any other. The product maps no other file itself. `SharedFile` uses `RandomAccessFile`, because an interrupt closes a channel for every thread.
+
+**Cost.** Two system calls for each search of a large directory.
+
+**Test.** `DirectoryTest.anIndexThatIsEmptiedInUseFailsItsSearchesAndNotTheProcess`.
