@@ -161,9 +161,8 @@ public final class BankFolder {
     }
 
     /// Makes the folder part of a running ledger that has admitted this bank.
-    void join(Genesis genesis, OpeningBalances balances, RosterFile roster, int gatewayPort) throws IOException {
-        if (!balances.state().equals(genesis.opening()))
-            throw new CommandFailure("the opening balances are not those of this genesis");
+    void join(Genesis genesis, @Nullable Path balancesFile, RosterFile roster, int gatewayPort) throws IOException {
+        OpeningBalances balances = balancesForNodes(genesis, balancesFile);
         Bank admitted = roster.roster().bankNamed(bank.name());
         if (admitted == null || !isAsDescribed(admitted, roster.roster())) {
             throw new CommandFailure("the roster does not list " + bank.name()
@@ -172,6 +171,19 @@ public final class BankFolder {
         install(dir, genesis, balances);
         DurableFiles.replace(dir.resolve(RosterFile.NAME), roster.toJson());
         writeProcesses(genesis, gatewayPort);
+    }
+
+    /// Null for a bank with no node, which is not to know the others' accounts.
+    private @Nullable OpeningBalances balancesForNodes(Genesis genesis, @Nullable Path file) {
+        if (bank.nodes().isEmpty()) {
+            if (file != null) Terminal.note(bank.name() + " has no node, so " + file + " was not used; delete it");
+            return null;
+        }
+        if (file == null) throw new CommandFailure(bank.name() + " has a node, which needs --opening-balances");
+        OpeningBalances balances = PublicFiles.openingBalances(file);
+        if (!balances.state().equals(genesis.opening()))
+            throw new CommandFailure("the opening balances are not those of this genesis");
+        return balances;
     }
 
     private boolean isAsDescribed(Bank admitted, Roster roster) {
@@ -186,8 +198,8 @@ public final class BankFolder {
                                 .toList());
     }
 
-    private static void install(Path dir, Genesis genesis, OpeningBalances balances) throws IOException {
-        DurableFiles.replace(dir.resolve(ProcessFiles.OPENING_BALANCES), balances::writeTo);
+    private static void install(Path dir, Genesis genesis, @Nullable OpeningBalances balances) throws IOException {
+        if (balances != null) DurableFiles.replace(dir.resolve(ProcessFiles.OPENING_BALANCES), balances::writeTo);
         DurableFiles.replace(dir.resolve(ProcessFiles.GENESIS), genesis.toJson());
     }
 

@@ -111,9 +111,9 @@ public final class GenesisCommand extends CommandGroup {
             @Option(names = "--genesis", required = true, paramLabel = "G") Path genesisFile,
             @Option(
                             names = "--opening-balances",
-                            required = true,
                             paramLabel = "F",
-                            description = "Any bank's opening.balances.")
+                            description = "Any node's opening.balances. A bank with no node needs none.")
+                    @Nullable
                     Path balances,
             @Option(
                             names = "--roster",
@@ -128,7 +128,7 @@ public final class GenesisCommand extends CommandGroup {
         BankFolder.described(dir.dir())
                 .join(
                         genesis,
-                        PublicFiles.openingBalances(balances),
+                        balances,
                         PublicFiles.read(roster, json -> RosterFile.fromJson(json, genesis)),
                         gatewayPort);
     }

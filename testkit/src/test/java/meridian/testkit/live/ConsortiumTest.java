@@ -93,6 +93,12 @@ class ConsortiumTest {
                 .contains("approved by 3 banks"));
         run("Alder", "enact", proposal);
         join("Ash");
+        assertFalse(Files.exists(root.resolve("Ash/opening.balances")), "a participant keeps the others' balances");
+        run(
+                "Yew",
+                "genesis join",
+                "--genesis=" + root.resolve("Alder/genesis.json"),
+                "--roster=" + root.resolve("roster.json"));
 
         rotateByFileAfterARevocation();
         run("Ash", "account open Ash-1");
