@@ -2,6 +2,8 @@
 // Build it with -DSOFTHSM='"the library"' and -DFOLDER='"the folder with softhsm2.conf"'.
 //
 // FOLDER/fault.PID, or else FOLDER/fault, holds "fail", "hang", "lie", or the microseconds that a signature takes.
+// With "last-try" the token warns that one more wrong PIN locks it. With "twins" a search finds every key again and
+// again, one at a call.
 // FOLDER/logins grows by a byte with each login.
 #include <dlfcn.h>
 #include <stdio.h>
@@ -9,7 +11,8 @@
 #include <string.h>
 #include <unistd.h>
 
-enum { LOGIN = 18, SIGN = 43, FUNCTIONS = 68, GENERAL_ERROR = 5, DEVICE_ERROR = 0x30 };
+enum { TOKEN_INFO = 6, LOGIN = 18, FIND = 27, SIGN = 43, FUNCTIONS = 68 };
+enum { GENERAL_ERROR = 5, DEVICE_ERROR = 0x30, FLAGS_WORD = 12, FINAL_TRY = 0x20000 };
 
 typedef unsigned long word;
 typedef struct {
@@ -46,6 +49,20 @@ static word login(word session, word user, void *pin, word length) {
   return ((__typeof__(&login))real->functions[LOGIN])(session, user, pin, length);
 }
 
+static word token_info(word slot, word *info) {
+  char name[32];
+  word code = ((__typeof__(&token_info))real->functions[TOKEN_INFO])(slot, info);
+  if (!strcmp(fault(name), "last-try")) info[FLAGS_WORD] |= FINAL_TRY;
+  return code;
+}
+
+static word find(word session, word *found, word most, word *count) {
+  char name[32];
+  word code = ((__typeof__(&find))real->functions[FIND])(session, found, most, count);
+  if (!strcmp(fault(name), "twins")) *count = 1;
+  return code;
+}
+
 word C_GetFunctionList(list **answer) {
   *answer = &own;
   return real ? 0 : GENERAL_ERROR;
@@ -56,6 +73,8 @@ __attribute__((constructor)) static void load(void) {
   void *library = dlopen(SOFTHSM, RTLD_NOW);
   if (!library || ((__typeof__(&C_GetFunctionList))dlsym(library, "C_GetFunctionList"))(&real)) return;
   own = *real;
+  own.functions[TOKEN_INFO] = token_info;
+  own.functions[FIND] = find;
   own.functions[LOGIN] = login;
   own.functions[SIGN] = sign;
 }

@@ -29,8 +29,8 @@ public final class GatewayMain {
             GatewaySettings settings = Preload.during(() -> GatewaySettings.read(launch.settings()));
             OwnClasses.initializeProtocol();
             JsonLog.install(settings.name());
-            var process =
-                    GatewayProcess.start(settings, launch.dataOr(settings.data()), ClientSettings.DEFAULT, starting -> {
+            var process = GatewayProcess.start(
+                    settings, launch.useData(settings.data()), ClientSettings.DEFAULT, starting -> {
                         starting.follow(launch.settings());
                         PlannedStop.does(starting::leave);
                     });

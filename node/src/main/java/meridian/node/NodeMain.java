@@ -26,7 +26,7 @@ public final class NodeMain {
         Launch.serve(arguments, launch -> {
             NodeSettings settings = Preload.during(() -> {
                 NodeSettings read = NodeSettings.read(launch.settings());
-                Path data = launch.dataOr(read.data());
+                Path data = launch.useData(read.data());
                 ReadAhead.start(data);
                 return read.withData(data);
             });

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Function;
+import meridian.transport.device.RefusedPins;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.Fatal;
 import meridian.transport.process.SecretFiles;
@@ -70,7 +71,10 @@ public record Launch(Path settings, @Nullable Path data) {
         throw new StartupException("usage", "the arguments are SETTINGS_FILE [--data DIR]");
     }
 
-    public Path dataOr(Path configured) {
-        return data == null ? configured : data;
+    /// Settles which folder holds the process's data, and returns it.
+    public Path useData(Path configured) {
+        Path folder = data == null ? configured : data;
+        RefusedPins.keepIn(folder);
+        return folder;
     }
 }

@@ -27,6 +27,7 @@ import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.Processes;
 import meridian.testkit.live.LiveCluster.Reply;
 import meridian.transport.process.KeyFile;
+import meridian.transport.process.SecretFiles;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -179,6 +180,39 @@ class DeviceKeysTest {
 
         cluster.run("bank rotate-key --bank B01 gateway --device none").succeeded();
         assertFalse(KeyFile.namesDevice(file.resolveSibling("gateway.key")));
+    }
+
+    @Test
+    void aWrongPinIsTriedByOneProcessOnlyThoughItsFileIsWrittenAnew() throws Exception {
+        Path stale = token.pinFile().resolveSibling("pin.stale");
+        long before = token.logins();
+        for (String answer : List.of("CKR_PIN_INCORRECT", "refused this PIN before", "refused this PIN before")) {
+            Files.deleteIfExists(stale);
+            SecretFiles.create(stale, "stale horse");
+            cluster.run("bank rotate-key --bank B02 treasury --device", token.uri() + ".stale")
+                    .failedWith(answer);
+        }
+        assertEquals(before + 1, token.logins());
+    }
+
+    @Test
+    void aTokensLastTryIsLeftToAPerson() throws Exception {
+        assertNoKeyIsMadeUnder("last-try", "would lock the token");
+    }
+
+    @Test
+    void twoKeysWithOneLabelAreNoticedThoughTheyComeOneByOne() throws Exception {
+        assertNoKeyIsMadeUnder("twins", "more than one");
+    }
+
+    private static void assertNoKeyIsMadeUnder(String fault, String message) throws Exception {
+        token.behave(fault);
+        try {
+            cluster.run("bank rotate-key --bank B02 treasury --device", token.uri())
+                    .failedWith(message);
+        } finally {
+            token.behave("");
+        }
     }
 
     @Test

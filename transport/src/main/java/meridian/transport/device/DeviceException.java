@@ -2,6 +2,8 @@ package meridian.transport.device;
 
 import static java.util.Map.entry;
 
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /// A device, or its library, did not do what it was asked.
@@ -34,8 +36,18 @@ final class DeviceException extends Exception {
     private final long code;
 
     DeviceException(String problem) {
+        this(0, problem);
+    }
+
+    private DeviceException(long code, String problem) {
         super(problem);
-        code = 0;
+        this.code = code;
+    }
+
+    static DeviceException refusedBefore(List<Path> notes) {
+        return new DeviceException(
+                FIRST_ABOUT_THE_PIN,
+                "the token has refused this PIN before; correct it, or delete " + notes + " and start again");
     }
 
     DeviceException(String function, long code) {

@@ -6,7 +6,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /// A few wrong PINs lock a token, whichever files they come from. So its keys log in by turns, and a PIN that was
-/// refused is tried again only from a file that has been written since.
+/// refused is tried again only from a file that this process has seen written since. Other processes, and this one
+/// after a restart, learn of the refusal from [RefusedPins].
 final class Login {
     @FunctionalInterface
     interface Token {
@@ -17,6 +18,12 @@ final class Login {
     private record Refusal(DeviceException cause, Map<Path, Long> files) {}
 
     private final Map<String, Refusal> refusals = new HashMap<>();
+    private final String identity;
+
+    /// `identity` tells the token from any other.
+    Login(String identity) {
+        this.identity = identity;
+    }
 
     synchronized void attempt(Path pinFile, Supplier<String> reading, Token token) throws DeviceException {
         long fileMillis = pinFile.toFile().lastModified();
@@ -24,12 +31,19 @@ final class Login {
         Refusal earlier = refusals.get(pin);
         if (earlier != null && earlier.files.computeIfAbsent(pinFile, _ -> fileMillis) == fileMillis)
             throw earlier.cause;
-        try {
-            token.logIn(pin);
-            refusals.remove(pin);
-        } catch (DeviceException e) {
-            if (e.refusesThePin()) refusals.put(pin, new Refusal(e, new HashMap<>(Map.of(pinFile, fileMillis))));
-            throw e;
+        try (var notes = RefusedPins.inTurn(identity, pinFile)) {
+            try {
+                if (earlier == null) notes.requireUnlisted(pin);
+                token.logIn(pin);
+                refusals.remove(pin);
+                notes.remove(pin);
+            } catch (DeviceException e) {
+                if (e.refusesThePin()) {
+                    refusals.put(pin, new Refusal(e, new HashMap<>(Map.of(pinFile, fileMillis))));
+                    notes.add(pin);
+                }
+                throw e;
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -25,6 +25,7 @@ final class Session {
     private static final long CKA_PRIVATE = 2;
     private static final long CKA_LABEL = 3;
     private static final long CKA_KEY_TYPE = 0x100;
+    private static final long CKA_ID = 0x102;
     private static final long CKA_SENSITIVE = 0x103;
     private static final long CKA_DECRYPT = 0x105;
     private static final long CKA_UNWRAP = 0x107;
@@ -40,6 +41,7 @@ final class Session {
     private static final long CKM_EDDSA = 0x1057;
     private static final long CKF_RW_SESSION = 2;
     private static final long CKF_SERIAL_SESSION = 4;
+    private static final long CKF_USER_PIN_FINAL_TRY = 0x20000;
     private static final long CKU_USER = 1;
     private static final long CKR_USER_ALREADY_LOGGED_IN = 0x100;
     private static final String ED25519_OID = "06032b6570";
@@ -48,10 +50,11 @@ final class Session {
     private static final int LABEL_BYTES = 32;
     private static final int SERIAL_OFFSET = 80;
     private static final int SERIAL_BYTES = 16;
+    private static final int FLAGS_OFFSET = 96;
+    private static final int ID_BYTES = 16;
 
-    private record Token(Path module, long slot) {}
-
-    private static final Map<Token, Login> LOGINS = new ConcurrentHashMap<>();
+    /// By what the token says of itself, since many paths, libraries and slots may lead to it.
+    private static final Map<String, Login> LOGINS = new ConcurrentHashMap<>();
 
     private final Cryptoki library;
     private final long handle;
@@ -69,9 +72,11 @@ final class Session {
             library.call(Function.C_OpenSession, slot, flags, 0, 0, opened.address());
             var session = new Session(library, opened.get(JAVA_LONG, 0));
             try {
-                LOGINS.computeIfAbsent(new Token(uri.module(), slot), _ -> new Login())
-                        .attempt(uri.pinFile(), pin, session::logIn);
-            } catch (DeviceException e) {
+                byte[] identity =
+                        session.tokenInfo(slot, arena).asSlice(0, FLAGS_OFFSET).toArray(JAVA_BYTE);
+                LOGINS.computeIfAbsent(HexFormat.of().formatHex(identity), Login::new)
+                        .attempt(uri.pinFile(), pin, text -> session.logIn(slot, text));
+            } catch (DeviceException | RuntimeException e) {
                 session.close();
                 throw e;
             }
@@ -101,8 +106,18 @@ final class Session {
         return wanted.isEmpty() || wanted.equals(new String(padded.toArray(JAVA_BYTE), UTF_8).stripTrailing());
     }
 
-    private void logIn(String pin) throws DeviceException {
+    private MemorySegment tokenInfo(long slot, Arena arena) throws DeviceException {
+        MemorySegment info = arena.allocate(TOKEN_INFO_BYTES, Long.BYTES);
+        library.call(Function.C_GetTokenInfo, slot, info.address());
+        return info;
+    }
+
+    private void logIn(long slot, String pin) throws DeviceException {
         try (var arena = Arena.ofConfined()) {
+            if ((tokenInfo(slot, arena).get(JAVA_LONG, FLAGS_OFFSET) & CKF_USER_PIN_FINAL_TRY) != 0) {
+                throw new DeviceException(
+                        "one more wrong PIN would lock the token, so none is tried; log in once with its own tool");
+            }
             MemorySegment text = text(arena, pin);
             long code = library.attempt(Function.C_Login, handle, CKU_USER, text.address(), text.byteSize());
             if (code != 0 && code != CKR_USER_ALREADY_LOGGED_IN) throw new DeviceException("C_Login", code);
@@ -116,10 +131,13 @@ final class Session {
             MemorySegment no = arena.allocate(JAVA_BYTE);
             MemorySegment name = text(arena, label);
             MemorySegment curve = arena.allocateFrom(JAVA_BYTE, HexFormat.of().parseHex(ED25519_OID));
-            var open = Map.of(CKA_TOKEN, yes, CKA_LABEL, name, CKA_VERIFY, yes, CKA_EC_PARAMS, curve);
+            // Other tools tell by this which halves belong together.
+            MemorySegment id = arena.allocateFrom(JAVA_BYTE, new SecureRandom().generateSeed(ID_BYTES));
+            var open = Map.of(CKA_TOKEN, yes, CKA_LABEL, name, CKA_ID, id, CKA_VERIFY, yes, CKA_EC_PARAMS, curve);
             var secret = Map.ofEntries(
                     Map.entry(CKA_TOKEN, yes),
                     Map.entry(CKA_LABEL, name),
+                    Map.entry(CKA_ID, id),
                     Map.entry(CKA_SIGN, yes),
                     Map.entry(CKA_DECRYPT, no),
                     Map.entry(CKA_UNWRAP, no),
@@ -179,14 +197,20 @@ final class Session {
                     CKA_CLASS, arena.allocateFrom(JAVA_LONG, kind),
                     CKA_KEY_TYPE, arena.allocateFrom(JAVA_LONG, CKK_EC_EDWARDS),
                     CKA_LABEL, text(arena, label));
-            MemorySegment found = arena.allocate(JAVA_LONG, 2);
-            MemorySegment count = arena.allocate(JAVA_LONG);
             library.call(
                     Function.C_FindObjectsInit, handle, template(arena, wanted).address(), wanted.size());
-            library.call(Function.C_FindObjects, handle, found.address(), 2, count.address());
+            MemorySegment next = arena.allocate(JAVA_LONG);
+            MemorySegment count = arena.allocate(JAVA_LONG);
+            var found = new ArrayList<Long>();
+            // A library may hand out fewer than it has. Only an empty answer ends the search.
+            while (found.size() < 2) {
+                library.call(Function.C_FindObjects, handle, next.address(), 1, count.address());
+                if (count.get(JAVA_LONG, 0) == 0) break;
+                found.add(next.get(JAVA_LONG, 0));
+            }
             library.call(Function.C_FindObjectsFinal, handle);
-            if (count.get(JAVA_LONG, 0) == 1) return found.get(JAVA_LONG, 0);
-            String howMany = count.get(JAVA_LONG, 0) == 0 ? "no" : "more than one";
+            if (found.size() == 1) return found.getFirst();
+            String howMany = found.isEmpty() ? "no" : "more than one";
             throw new DeviceException("the token has " + howMany + " Ed25519 key with the label " + label);
         }
     }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LoginTest {
     @Test
     void aStalePinIsTriedOnceHoweverManyFilesHoldItAndAgainOnceOneIsWritten(@TempDir Path dir) throws Exception {
-        var login = new Login();
+        var login = new Login("token");
         var tries = new AtomicInteger();
         Login.Token token = _ -> {
             if (tries.incrementAndGet() == 1) throw new DeviceException("C_Login", 0xA0);
@@ -29,5 +29,20 @@ class LoginTest {
         login.attempt(dir.resolve("birch"), () -> "1234", token);
         login.attempt(dir.resolve("alder"), () -> "1234", token);
         assertEquals(3, tries.get());
+    }
+
+    @Test
+    void aRefusalOutlastsTheProcessInItsDataFolderIfThePinsOwnTakesNoFile(@TempDir Path data) throws Exception {
+        RefusedPins.keepIn(data);
+        Path pinFile = Files.createFile(data.resolve("no-folder")).resolve("pin");
+        var tries = new AtomicInteger();
+        Login.Token token = pin -> {
+            tries.incrementAndGet();
+            if (pin.equals("stale")) throw new DeviceException("C_Login", 0xA0);
+        };
+        for (int start = 0; start < 3; start++)
+            assertThrows(DeviceException.class, () -> new Login("token").attempt(pinFile, () -> "stale", token));
+        new Login("token").attempt(pinFile, () -> "right", token);
+        assertEquals(2, tries.get());
     }
 }
