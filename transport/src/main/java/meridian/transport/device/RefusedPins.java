@@ -2,6 +2,8 @@ package meridian.transport.device;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -9,13 +11,14 @@ import java.lang.System.Logger.Level;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Sha256;
-import meridian.transport.process.DurableFiles;
-import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
 
 /// Notes of the PINs that one token has refused, which outlast the process. They go by the PIN and not by its file,
@@ -113,12 +116,18 @@ public final class RefusedPins implements AutoCloseable {
 
     private static boolean write(Path note, List<String> lines) {
         try {
-            SecretFiles.createFolder(note.toAbsolutePath().resolveSibling(""));
-            DurableFiles.replace(note, String.join("\n", lines).getBytes(ISO_8859_1), SecretFiles.ownerOnly());
+            Files.createDirectories(note.toAbsolutePath().resolveSibling(""), ownerOnly("rwx------"));
+            Files.newByteChannel(note, Set.of(CREATE, WRITE), ownerOnly("rw-------"))
+                    .close();
+            Files.write(note, lines, ISO_8859_1, WRITE, TRUNCATE_EXISTING, SYNC);
             return true;
         } catch (IOException _) {
             return false;
         }
+    }
+
+    private static FileAttribute<?> ownerOnly(String mode) {
+        return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
     }
 
     @Override
