@@ -12,7 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import meridian.client.store.RocksLogs;
 import meridian.client.store.RocksOwner;
-import org.rocksdb.BlockBasedTableConfig;
+import meridian.client.store.RocksTables;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -21,7 +21,6 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -45,10 +44,7 @@ final class DayTables implements AutoCloseable {
             .setMaxSizeAmplificationPercent(Integer.MAX_VALUE);
 
     private final ColumnFamilyOptions familyOptions = new ColumnFamilyOptions()
-            .setTableFormatConfig(new BlockBasedTableConfig()
-                    .setBlockCache(cache)
-                    .setCacheIndexAndFilterBlocks(true)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch))
+            .setTableFormatConfig(RocksTables.within(cache))
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)

@@ -8,6 +8,7 @@ import meridian.client.hold.HoldFate.Position;
 import meridian.client.hold.HoldFate.State;
 import meridian.client.store.RocksLogs;
 import meridian.client.store.RocksOwner;
+import meridian.client.store.RocksTables;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -15,7 +16,9 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Cache;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -36,8 +39,12 @@ final class HoldIndex implements AutoCloseable {
         RocksDB.loadLibrary();
     }
 
+    /// For all the banks of a process.
+    private static final Cache CACHE = new LRUCache(32 << 20);
+
     private final Options options = new Options()
             .setCreateIfMissing(true)
+            .setTableFormatConfig(RocksTables.within(CACHE))
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setStatsDumpPeriodSec(0)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

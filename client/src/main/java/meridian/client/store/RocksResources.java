@@ -13,13 +13,11 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import meridian.protocol.flow.Budget;
 import meridian.transport.loop.SpareThreads;
-import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Env;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -84,13 +82,7 @@ public final class RocksResources implements AutoCloseable {
 
     private final Options options = new Options()
             .setCreateIfMissing(true)
-            .setTableFormatConfig(new BlockBasedTableConfig()
-                    .setBlockCache(cache)
-                    .setFilterPolicy(filter)
-                    .setCacheIndexAndFilterBlocks(true)
-                    .setPartitionFilters(true)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPinTopLevelIndexAndFilter(true))
+            .setTableFormatConfig(RocksTables.within(cache, filter))
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(compaction)

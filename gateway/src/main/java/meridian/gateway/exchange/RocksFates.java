@@ -16,11 +16,11 @@ import meridian.client.UnavailableException;
 import meridian.client.store.DiskFaults;
 import meridian.client.store.RocksLogs;
 import meridian.client.store.RocksOwner;
+import meridian.client.store.RocksTables;
 import meridian.gateway.iso.Gist;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.FlushOptions;
@@ -63,8 +63,7 @@ final class RocksFates implements FateStore {
             // Nearly every id that is looked up is new.
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
-            .setTableFormatConfig(
-                    new BlockBasedTableConfig().setFilterPolicy(filter).setBlockCache(CACHE))
+            .setTableFormatConfig(RocksTables.within(CACHE, filter))
             // No gist depends on another.
             .setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords)
             .setStatsDumpPeriodSec(0)
