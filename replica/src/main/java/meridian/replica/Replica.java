@@ -32,6 +32,8 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.audit.Accountability;
 import meridian.replica.catchup.Catchup;
+import meridian.replica.clock.SteadyClock;
+import meridian.replica.clock.SteadyPlatform;
 import meridian.replica.flow.LogRoom;
 import meridian.replica.follower.Divergence;
 import meridian.replica.follower.Follower;
@@ -58,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 /// One node's decisions. Every role follows the ledger, serves reads, takes part in membership and watches for
 /// cheating. A node that can hold a seat also has [Ordering], which votes on top of state that is already warm.
 public final class Replica implements Part {
+    private final SteadyClock clock;
     private final Follower follower;
     private final Catchup catchup;
     private final Membership membership;
@@ -66,7 +69,10 @@ public final class Replica implements Part {
     private final Abstention abstention;
     private final List<Part> parts = new ArrayList<>();
 
-    public Replica(Platform host, ReplicaConfig config) {
+    public Replica(Platform machine, ReplicaConfig config) {
+        clock = new SteadyClock(
+                machine.loop("acts"), () -> follower().status().roster().committee());
+        Platform host = new SteadyPlatform(machine, clock);
         Genesis genesis = config.genesis();
         SigningDomain domain = genesis.domain(config.scheme());
         String name = config.name();
@@ -130,6 +136,8 @@ public final class Replica implements Part {
             return;
         }
         if ((!catchup.listens() && isLiveTraffic(message)) || !accountability.admit(from, message)) return;
+        if (from instanceof Peer.Node(String name) && message instanceof ConsensusMessage.Heartbeat beat)
+            clock.heard(name, beat.wallMillis());
         for (Part part : parts) part.receive(from, message);
     }
 
@@ -183,6 +191,11 @@ public final class Replica implements Part {
     /// See [Ordering#leave].
     public void leave(Runnable whenFree) {
         ordering.leave(whenFree);
+    }
+
+    /// See [SteadyClock#stepMillis].
+    public long clockStepMillis() {
+        return clock.stepMillis();
     }
 
     public Follower follower() {
@@ -267,6 +280,7 @@ public final class Replica implements Part {
 
         @Override
         public void executed(ExecutedBlock block) {
+            clock.executed(block.commit().timeMillis());
             membership.executed(
                     block.commit(), block.membership(), block.block().sizeBytes());
             accountability.executed(block);

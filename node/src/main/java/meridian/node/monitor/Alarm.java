@@ -25,6 +25,7 @@ public record Alarm(Code code, String detail) {
         NO_MARGIN,
         SEAT_UNFILLED,
         FENCED,
+        CLOCK_STEPPED,
         TIME_AHEAD,
         HEAP_TOO_SMALL,
         AUDIT_STUCK,
@@ -51,6 +52,7 @@ public record Alarm(Code code, String detail) {
             alarms.add(new Alarm(Code.NO_MARGIN, margin(seen)));
         seen.seats().alarm().ifPresent(detail -> alarms.add(new Alarm(Code.SEAT_UNFILLED, detail)));
         if (seen.ordering().fenced()) alarms.add(new Alarm(Code.FENCED, seen.name() + " waits for a new voting key"));
+        alarms.addAll(ofStep(seen.name(), seen.clockStepMillis()));
         alarms.addAll(ofTime(seen.follower().certifiedTimeMillis(), seen.wallMillis()));
         Totals totals = seen.totals();
         long heap = Runtime.getRuntime().maxMemory() >> 20;
@@ -73,6 +75,15 @@ public record Alarm(Code code, String detail) {
         String obstacle = catchup.auditObstacle();
         if (obstacle == null) return List.of();
         return List.of(new Alarm(Code.AUDIT_STUCK, name + " cannot audit the blocks that it skipped: " + obstacle));
+    }
+
+    static List<Alarm> ofStep(String name, long stepMillis) {
+        if (stepMillis == 0) return List.of();
+        return List.of(new Alarm(
+                Code.CLOCK_STEPPED,
+                "the clock of " + name + " has stepped " + (stepMillis > 0 ? "forward" : "back") + " by "
+                        + Math.round(Math.abs(stepMillis) / 1000.0) + " s, and the node does not follow it: set the"
+                        + " clock right, or restart the node if it is right now"));
     }
 
     /// A node cannot tell whether the ledger is ahead or its own clock is behind, and either needs a person.

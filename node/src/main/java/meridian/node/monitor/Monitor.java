@@ -112,10 +112,12 @@ public final class Monitor {
 
     public Observation observe() {
         FollowerStatus follower = replica.follower().status();
+        long stepMillis = replica.clockStepMillis();
         return new Observation(
                 totals.latest(),
                 replica.follower().name(),
-                loop.wallMillis(),
+                loop.wallMillis() - stepMillis,
+                stepMillis,
                 TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - lastCertificateNanos),
                 follower,
                 replica.follower().epochs().current(),

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /// What each part of a node reported at about one moment.
 ///
+/// @param wallMillis the time that it goes by
+/// @param clockStepMillis how far its machine's clock is ahead of that, by a step that it has not followed
 /// @param certificateAgeMillis since this node last reached a new certified height, by its own monotonic clock
 /// @param certifiedCommittee the newest that a handover names
 /// @param abstains whether it waits for a restart that its bank has signed
@@ -34,6 +36,7 @@ public record Observation(
         @Nullable Totals totals,
         String name,
         long wallMillis,
+        long clockStepMillis,
         long certificateAgeMillis,
         FollowerStatus follower,
         Committee certifiedCommittee,

@@ -26,6 +26,11 @@ public interface Loop {
         return wallMillis() * 1_000_000;
     }
 
+    /// Runs as the wall clock does, but takes none of its steps. Only differences mean anything.
+    default long unsteppedNanos() {
+        return nanoTime();
+    }
+
     default void after(Duration delay, Runnable task) {
         after(delay.toNanos(), task);
     }

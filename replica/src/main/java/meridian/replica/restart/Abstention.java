@@ -2,20 +2,16 @@ package meridian.replica.restart;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.function.IntConsumer;
-import java.util.random.RandomGenerator;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Message;
-import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
-import meridian.protocol.port.ObjectStore;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.replica.follower.Follower;
-import meridian.replica.port.Disk;
+import meridian.replica.port.ForwardingPlatform;
 import meridian.replica.port.Platform;
 import org.jspecify.annotations.Nullable;
 
@@ -87,10 +83,11 @@ public final class Abstention {
         return epoch == NONE ? platform : new Muted(platform);
     }
 
-    private final class Muted implements Platform, Network {
+    private final class Muted extends ForwardingPlatform implements Network {
         private final Platform platform;
 
         Muted(Platform platform) {
+            super(platform);
             this.platform = platform;
         }
 
@@ -117,46 +114,6 @@ public final class Abstention {
         @Override
         public Network network() {
             return this;
-        }
-
-        @Override
-        public Loop loop(String name) {
-            return platform.loop(name);
-        }
-
-        @Override
-        public Disk disk() {
-            return platform.disk();
-        }
-
-        @Override
-        public @Nullable Disk standIn() {
-            return platform.standIn();
-        }
-
-        @Override
-        public @Nullable ObjectStore objectStore() {
-            return platform.objectStore();
-        }
-
-        @Override
-        public long heapBytes() {
-            return platform.heapBytes();
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return platform.random();
-        }
-
-        @Override
-        public void parallel(int parts, IntConsumer part) {
-            platform.parallel(parts, part);
-        }
-
-        @Override
-        public void stop(String cause) {
-            platform.stop(cause);
         }
     }
 }

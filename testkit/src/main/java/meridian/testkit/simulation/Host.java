@@ -113,10 +113,16 @@ public abstract class Host implements Named {
         process().resume();
     }
 
-    /// Makes the wall clock jump to this far from the true time, ahead or behind.
+    /// See [Machine#setClockError].
     public void setClockError(Duration error) {
         note("has its clock off by " + error);
         machine.setClockError(error);
+    }
+
+    /// See [Machine#setClockStep].
+    public void setClockStep(Duration step) {
+        note("has its clock stepped by " + step);
+        machine.setClockStep(step);
     }
 
     /// Makes each of its threads take up to this long to wake.

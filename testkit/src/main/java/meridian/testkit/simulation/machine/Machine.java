@@ -19,6 +19,7 @@ public final class Machine {
     private final Dice dice;
     private final Processor processor;
     private long clockErrorMillis;
+    private long clockStepMillis;
     private long taskNanos = USUAL_TASK_NANOS;
     private long longestWakeNanos = USUAL_WAKE_NANOS;
 
@@ -50,9 +51,14 @@ public final class Machine {
         return processor;
     }
 
-    /// Makes the wall clock jump to this far from the true time, ahead or behind.
+    /// Puts the wall clock this far from the true time, ahead or behind. No process sees a step, as after a long drift.
     public void setClockError(Duration error) {
         clockErrorMillis = error.toMillis();
+    }
+
+    /// Makes the wall clock jump to this far beyond its error, in a step that a process can see.
+    public void setClockStep(Duration step) {
+        clockStepMillis = step.toMillis();
     }
 
     /// Makes each sleeping loop take up to this long to wake, as on an overloaded host.
@@ -75,6 +81,10 @@ public final class Machine {
     }
 
     long wallNanos() {
+        return unsteppedNanos() + clockStepMillis * 1_000_000;
+    }
+
+    long unsteppedNanos() {
         return (START_MILLIS + clockErrorMillis) * 1_000_000 + scheduler.nowNanos();
     }
 

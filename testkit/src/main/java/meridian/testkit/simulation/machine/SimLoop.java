@@ -48,6 +48,11 @@ final class SimLoop implements Loop {
         return process.machine().wallNanos();
     }
 
+    @Override
+    public long unsteppedNanos() {
+        return process.machine().unsteppedNanos();
+    }
+
     /// Takes a task that lasts this long.
     void holdUp(long nanos) {
         post(() -> busyUntilNanos = scheduler.nowNanos() + nanos);

@@ -80,6 +80,16 @@ final class ProcessFaults {
         Duration error = stage.dice.millis(10, Duration.ofDays(2).toMillis());
         host.setClockError(stage.dice.nextBoolean() ? error : error.negated());
         if (stage.dice.nextBoolean()) stage.later(() -> host.setClockError(Duration.ZERO));
+        stepClocks(stage);
+    }
+
+    /// Any number of hosts share a time source that steps, and mostly comes back.
+    private static void stepClocks(Stage stage) {
+        List<Host> hosts = stage.someHosts();
+        Duration size = stage.dice.millis(10, Duration.ofDays(400).toMillis());
+        Duration step = stage.dice.nextBoolean() ? size : size.negated();
+        hosts.forEach(host -> host.setClockStep(step));
+        if (stage.dice.chance(0.8)) stage.later(() -> hosts.forEach(host -> host.setClockStep(Duration.ZERO)));
     }
 
     static void upsetGateway(Stage stage) {
