@@ -7,8 +7,9 @@
 and was compared with ledger time. Offers also measured their own ages in ledger time, which stands still while it is ahead.
 
 **Fix.** A running node [does not follow a step](../steady-clock.md). If ledger time is ahead all the same, the payer's gateway adds what
-is left of the limit to ledger time. It ends an offer, prolongs one, and cancels one that was lost by its monotonic clock. The same choice
+is left of the limit to ledger time. It ends an offer, prolongs one, and cancels one that was lost by its monotonic clock, and so too a
+lost return's claim. The same choice
 of clocks keeps a gateway whose own clock is over a minute slow from rejecting everything, and a fast one from paying before `FrTm`.
 
-**Tests.** `ClockStepTest`, `SteadyClockTest`, `MessagesAheadTest` and `DueTimesTest`. The seeds' fault `CLOCK_JUMP` also steps any
+**Tests.** `ClockStepTest`, `SteadyClockTest`, `MessagesAheadTest`, `ReturnsTest` and `DueTimesTest`. The seeds' fault `CLOCK_JUMP` also steps any
 number of clocks.

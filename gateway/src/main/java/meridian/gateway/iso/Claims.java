@@ -28,7 +28,7 @@ final class Claims {
     private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
     /// A claim that has been first for this long is taken to have lost its gateway, and its id is cancelled.
     private static final long ABANDONED_MS = 7_000;
-    /// No step of the ledger's clock counts for more, since nobody could resend during an outage.
+    /// No gap between two blocks counts for more, since nobody could resend during an outage.
     private static final long LONGEST_STEP_MS = 2_000;
 
     /// @param mark see [Return#mark]
@@ -49,6 +49,7 @@ final class Claims {
     private @Nullable UUID awaited;
     private long waitedMs;
     private long lookedMs;
+    private long lookedHeight;
 
     Claims(LedgerCalls ledger, Return.Credit original, Return sent, long amount, Supplier<CompletableFuture<?>> pause) {
         this.ledger = ledger;
@@ -115,12 +116,16 @@ final class Claims {
         }));
     }
 
-    /// Each has its own time, since it may itself have been waiting until now.
+    /// Each has its own time, since it may itself have been waiting until now. It counts while blocks come, and by the
+    /// monotonic clock, since ledger time may stand still.
     private void countWaitFor(UUID first) {
-        long nowMs = Math.max(lookedMs, ledger.provenMs());
+        long height = ledger.height();
+        if (first.equals(awaited) && height == lookedHeight) return;
+        long nowMs = ledger.runningMs();
         waitedMs = first.equals(awaited) ? waitedMs + Math.min(nowMs - lookedMs, LONGEST_STEP_MS) : 0;
         awaited = first;
         lookedMs = nowMs;
+        lookedHeight = height;
     }
 
     private boolean isTwin(Claim claim) {

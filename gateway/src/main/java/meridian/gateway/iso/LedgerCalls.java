@@ -227,8 +227,12 @@ final class LedgerCalls {
         return all.stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList();
     }
 
-    long provenMs() {
-        return gateway.agents().timeMillis();
+    long height() {
+        return gateway.status().height();
+    }
+
+    long runningMs() {
+        return nanoTime.getAsLong() / 1_000_000;
     }
 
     void requireTimeLeft() {

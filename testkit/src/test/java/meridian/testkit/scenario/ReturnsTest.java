@@ -172,6 +172,14 @@ class ReturnsTest {
         assertEquals(List.of(TOO_MUCH), next);
     }
 
+    @Test
+    void aLostClaimIsEndedWhileLedgerTimeStandsStill() {
+        TimeAheadTest.putAhead(consortium);
+        Part lost = lostAfter(1);
+
+        assertEquals(Verdict.PAID, giveBack(spare, new Part(PAYEE, lost.original(), "next", 6)));
+    }
+
     /// The first part is lost before its claim, after it, or after its transfer.
     @ParameterizedTest
     @CsvSource({"0, AM09, ''", "1, DS02, ''", "2, '', AM09"})
