@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.port.Loop;
 
@@ -115,8 +116,8 @@ public final class SteadyClock {
         words.values().removeIf(word -> nowNanos - word.heardNanos > FRESH_NANOS);
         Committee seats = committee.get();
         long[] leads = seats.members().stream()
-                .filter(member -> words.containsKey(member.name()))
-                .mapToLong(member -> words.get(member.name()).offsetNanos - offsetNanos)
+                .flatMap(member -> Stream.ofNullable(words.get(member.name())))
+                .mapToLong(word -> word.offsetNanos - offsetNanos)
                 .toArray();
         long witnesses = LongStream.of(leads)
                 .filter(lead -> agree(lead, stepNanos) && !agree(lead, 0))
