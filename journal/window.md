@@ -62,6 +62,10 @@ gateway of an upgraded ledger looks the payment's first reservation up in its ow
 rule there is none, and it accepts at once. Otherwise it waits until the holder's acceptance has lapsed, as it does today. It never
 writes a reservation again.
 
+**A ceremony.** Under version 4 a batch from a voided block can be ordered again, until its bank's next opening applies. Under version 5 the restart's
+block closes every bank's chain, and an opening names the number of restarts. Closing alone is not enough, since a voided opening names the last one that was kept, and so
+would apply again.
+
 ## What cannot be promised
 
 1. A plain transfer or a posted hold under the payment's id no longer stops an offer if it is credited after `seen`. The same goes for a
