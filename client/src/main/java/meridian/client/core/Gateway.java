@@ -117,8 +117,8 @@ public final class Gateway implements Receiver {
     }
 
     /// The same gateway, for a caller whose `minHeight` is the highest height that it has seen elsewhere. Its reads
-    /// need no quorum, and are below neither that nor any answer of this gateway. With a `minHeight` of 0 they are
-    /// confirmed as usual.
+    /// are below neither that nor any answer of this gateway. They need a quorum only once after a start, to call
+    /// an id unused, or with a `minHeight` of 0.
     public Gateway withOwnFloor() {
         return hasOwnFloor ? this : new Gateway(this, true, hasCaller, basis);
     }
@@ -310,7 +310,13 @@ public final class Gateway implements Receiver {
     }
 
     public CompletableFuture<Lookup> lookup(UUID id, long minHeight, Duration timeout) {
-        return read(minHeight, timeout, (floor, deadline) -> engine.reads.lookup(id, floor, deadline));
+        return read(minHeight, timeout, lookingUp(id, minHeight));
+    }
+
+    private Reading<Lookup> lookingUp(UUID id, long minHeight) {
+        return hasOwnFloor && minHeight > 0
+                ? (floor, deadline) -> engine.reads.lookupAtOwnFloor(id, floor, deadline)
+                : (floor, deadline) -> engine.reads.lookup(id, floor, deadline);
     }
 
     /// What this gateway knows of an id without asking anyone. Empty proves nothing.
@@ -365,15 +371,17 @@ public final class Gateway implements Receiver {
         return read(
                 minHeight,
                 timeout,
-                (floor, deadline) -> engine.reads.lookup(id, floor, deadline).thenCompose(lookup -> {
-                    Answer answer = lookup.answer();
-                    if (answer == null || !answer.status().isCertified())
-                        return completedFuture(new ReceiptLookup(lookup, null));
-                    return engine.receipts
-                            .at(answer.height(), answer.index(), deadline)
-                            .thenCompose(r -> engine.rosters.named(r, deadline))
-                            .thenApply(r -> new ReceiptLookup(lookup, r));
-                }));
+                (floor, deadline) -> lookingUp(id, minHeight)
+                        .at(floor, deadline)
+                        .thenCompose(lookup -> {
+                            Answer answer = lookup.answer();
+                            if (answer == null || !answer.status().isCertified())
+                                return completedFuture(new ReceiptLookup(lookup, null));
+                            return engine.receipts
+                                    .at(answer.height(), answer.index(), deadline)
+                                    .thenCompose(r -> engine.rosters.named(r, deadline))
+                                    .thenApply(r -> new ReceiptLookup(lookup, r));
+                        }));
     }
 
     /// The receipt of the operation that an [Answer] or a feed entry names. Nodes give no other.

@@ -42,7 +42,12 @@ final class HoldRoutes {
         var found = CompletableFuture.supplyAsync(
                 () -> {
                     try {
-                        return call.tenant().hosted().holds().find(call.gateway(), payerBank, id, minHeight, timeout);
+                        var holds = call.tenant().hosted().holds();
+                        HoldLookup lookup = holds.find(call.gateway(), payerBank, id, minHeight, timeout);
+                        // It may have been placed above the caller's floor, so only a quorum can deny it.
+                        return lookup.fate() == null && call.request().queryFlag("own_floor")
+                                ? holds.find(payerBank, id, lookup.asOf(), timeout)
+                                : lookup;
                     } catch (InterruptedException _) {
                         throw new UnavailableException("the search was interrupted");
                     } finally {

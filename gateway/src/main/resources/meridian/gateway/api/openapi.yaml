@@ -622,7 +622,7 @@ components:
     OwnFloor:
       name: own_floor
       in: query
-      description: The caller has seen no height above `min_height`, so the gateway need not confirm with a quorum that it is current. The read is still below no earlier answer of this gateway.
+      description: The caller has seen no height above `min_height`, so the gateway need not confirm with a quorum that it is current. The read is still below no earlier answer of this gateway. A quorum is needed once after the gateway starts, and to call an id or a hold unknown. Without it the status is then 503.
       schema: { type: boolean }
     Timeout:
       name: timeout_ms

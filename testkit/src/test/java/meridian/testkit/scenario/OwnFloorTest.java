@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Feed;
 import meridian.client.LedgerFacts;
@@ -26,6 +28,7 @@ import meridian.testkit.simulation.SimGateway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A read is confirmed by a quorum unless its caller says by name that it has seen nothing higher.
 class OwnFloorTest extends ReadsAtTwoGateways {
@@ -44,8 +47,17 @@ class OwnFloorTest extends ReadsAtTwoGateways {
     @CsvSource({"false, FIRST", "false, COMMIT", "true, FIRST", "true, COMMIT"})
     void noKindOfReadIsBelowTheSameGatewaysLastAnswer(boolean isSpare, Await await) {
         SimGateway gateway = isSpare ? spare : writer;
+        var reads = everyKindOfRead(gateway);
+        for (var read : reads) {
+            long told =
+                    await(gateway.submit(transfer(), null, await, ofSeconds(5))).height();
+            assertTrue(told > 0 && await(read.get()) >= told, "read " + reads.indexOf(read));
+        }
+    }
+
+    private List<Supplier<CompletableFuture<Long>>> everyKindOfRead(SimGateway gateway) {
         Gateway own = gateway.core().withOwnFloor();
-        List<Supplier<CompletableFuture<Long>>> reads = List.of(
+        return List.of(
                 () -> own.balance(alice.id(), 1, ofSeconds(5)).thenApply(BalanceProof::height),
                 () -> own.feed(1, 0, 1, ofSeconds(5)).thenApply(Feed::asOf),
                 () -> own.facts(1, ofSeconds(5)).thenApply(LedgerFacts::height),
@@ -53,11 +65,6 @@ class OwnFloorTest extends ReadsAtTwoGateways {
                 () -> own.rosterProof(1, ofSeconds(5))
                         .thenApply(proof -> proof.anchor().commit().height()),
                 () -> own.certifiedHeight(1, ofSeconds(5)));
-        for (var read : reads) {
-            long told =
-                    await(gateway.submit(transfer(), null, await, ofSeconds(5))).height();
-            assertTrue(told > 0 && await(read.get()) >= told, "read " + reads.indexOf(read));
-        }
     }
 
     @Test
@@ -171,15 +178,43 @@ class OwnFloorTest extends ReadsAtTwoGateways {
         assertTrue(lower.isCompletedExceptionally());
     }
 
+    /// Its folder may be new or an old copy, and nothing in it can say so.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatStartsOnANewDiskInTheOutage(boolean isSpare) {
+        SimGateway gateway = isSpare ? spare : writer;
+        var given = new AtomicLong();
+        leaveTheStandbyBehind(() -> {
+            given.set(await(gateway.balance(alice.id(), 0)).height());
+            gateway.wipe();
+        });
+        gateway.start();
+        consortium.runFor(ofSeconds(3));
+
+        for (var read : everyKindOfRead(gateway)) {
+            var height = read.get();
+            consortium.await("the read to end", height::isDone);
+            assertTrue(height.isCompletedExceptionally() || height.join() >= given.get(), "the read went back");
+        }
+    }
+
     @Test
-    void aGatewayThatStartsInAnOutageServesReadsAtTheCallersFloor() {
+    void aGatewayThatStartsInAnOutageServesReadsAtTheCallersFloorOnceAQuorumHasAnswered() {
         Operation paid = transfer();
         long height = send(writer, paid).height();
         consortium.runFor(ofSeconds(1));
-        consortium.voters().subList(0, 2).forEach(Host::kill);
+        var away = List.copyOf(consortium.voters().subList(0, 2));
+        away.forEach(Host::kill);
         writer.restart();
         consortium.runFor(ofSeconds(3));
+        var early = writer.balance(alice.id(), height, true);
+        consortium.await("the read to end", early::isDone);
+        assertTrue(early.isCompletedExceptionally());
 
+        away.forEach(Host::start);
+        consortium.runFor(ofSeconds(10));
+        away.forEach(Host::kill);
+        consortium.runFor(ofSeconds(3));
         assertEquals(
                 999,
                 await(writer.balance(alice.id(), height, true))
@@ -187,6 +222,24 @@ class OwnFloorTest extends ReadsAtTwoGateways {
                         .orElseThrow()
                         .balance());
         assertTrue(await(writer.lookup(paid.id(), height, true)).asOf() >= height);
+    }
+
+    @Test
+    void aGatewayThatIsCutOffCallsNoIdUnusedThatTheOtherHasPaid() {
+        Operation earlier = transfer();
+        long height = send(writer, earlier).height();
+        consortium.runFor(ofSeconds(1));
+        Gateway own = writer.core().withOwnFloor();
+        assertNull(await(own.lookup(bank.newId(), height, ofSeconds(2))).answer());
+        consortium.network().isolate(List.of(writer, followers().getFirst()));
+        Operation paid = transfer();
+        assertTrue(send(spare, paid).isApplied());
+
+        var lookup = own.lookup(paid.id(), height, ofSeconds(2));
+        var receipt = own.receipt(paid.id(), height, ofSeconds(2));
+        consortium.await("the reads to end", () -> lookup.isDone() && receipt.isDone());
+        assertTrue(lookup.isCompletedExceptionally() && receipt.isCompletedExceptionally(), "it is called unused");
+        requireProven(own.lookup(earlier.id(), height, ofSeconds(2)));
     }
 
     @Test
@@ -303,7 +356,7 @@ class OwnFloorTest extends ReadsAtTwoGateways {
     }
 
     @Test
-    void soDoesOneThatRestartsInAnOutage() {
+    void aGatewayThatRestartsInAnOutageStillKnowsItsOutcomes() {
         Operation paid = transfer();
         long height = send(spare, paid).height();
         consortium.runFor(ofSeconds(1));
@@ -312,7 +365,13 @@ class OwnFloorTest extends ReadsAtTwoGateways {
         writer.restart();
         consortium.runFor(ofSeconds(3));
 
-        requireProven(writer.lookup(paid.id(), height, true));
+        requireKnown(paid, height);
+    }
+
+    /// A resend has no `as_of` that could go back.
+    private void requireKnown(Operation paid, long height) {
+        Answer again = send(writer, paid);
+        assertTrue(again.isApplied() && again.replayed() && again.height() == height, again::toString);
     }
 
     @Test
@@ -327,7 +386,7 @@ class OwnFloorTest extends ReadsAtTwoGateways {
         writer.restart();
         consortium.runFor(ofSeconds(3));
 
-        requireProven(writer.lookup(paid.id(), height, true));
+        requireKnown(paid, height);
     }
 
     @Test

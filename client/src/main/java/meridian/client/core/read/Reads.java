@@ -82,7 +82,7 @@ public final class Reads implements Guests.Lookups {
         this.certificates = certificates;
         this.queries = queries;
         this.tenure = tenure;
-        acceptances = new Acceptances(loop, tenure);
+        acceptances = new Acceptances(loop, tenure, certificates);
     }
 
     public <T> CompletableFuture<T> whileLive(Supplier<CompletableFuture<T>> read) {
@@ -167,6 +167,20 @@ public final class Reads implements Guests.Lookups {
     public CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos) {
         Supplier<CompletableFuture<Lookup>> attempt = () -> lookUpOnce(id, minHeight, deadlineNanos);
         return retrying(deadlineNanos, attempt, attempt);
+    }
+
+    /// The same at a floor that no quorum has confirmed. Another gateway may have paid the id above it, so "unused"
+    /// is asked again at one that is.
+    public CompletableFuture<Lookup> lookupAtOwnFloor(UUID id, long minHeight, long deadlineNanos) {
+        return lookup(id, minHeight, deadlineNanos)
+                .thenCompose(found -> found.answer() != null
+                        ? completedFuture(found)
+                        : floor.above(
+                                found.asOf(),
+                                Floor.Reader.OF_ANY_GATEWAY,
+                                false,
+                                deadlineNanos,
+                                present -> lookup(id, present, deadlineNanos)));
     }
 
     private CompletableFuture<Lookup> lookUpOnce(UUID id, long minHeight, long deadlineNanos) {

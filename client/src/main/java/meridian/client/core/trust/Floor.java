@@ -103,7 +103,7 @@ public final class Floor {
     private long highestGiven;
     private final StoredHeights stored;
 
-    /// Whether it has seen a certificate that is as high as any that an earlier life can have returned.
+    /// Whether a batch of this life has been certified, and so above all that an earlier life can have returned.
     private boolean hasCaughtUp;
 
     public Floor(Environment environment, Certificates certificates, Fitness fitness) {
@@ -140,14 +140,13 @@ public final class Floor {
         });
     }
 
-    /// A disk may be behind the answers of the last life, or be new, so it serves only if no quorum does.
+    /// Its folder may be new or an old copy, so only a quorum can say how high an earlier life has answered.
     private CompletableFuture<Long> own(long least, long deadlineNanos) {
-        hasCaughtUp |= firstConfirmed > 0 && certificates.height() >= firstConfirmed;
-        if (hasCaughtUp) return completedFuture(least);
-        if (fitness.lacksQuorum()) return completedFuture(Math.max(least, stored.highest()));
-        long now = loop.nanoTime();
-        return polled(least, false, now + Math.min(FIRST_LOOK_NANOS, (deadlineNanos - now) / 2))
-                .exceptionally(_ -> Math.max(least, stored.highest()));
+        if (hasCaughtUp || firstConfirmed > 0) return completedFuture(least);
+        return polled(least, false, deadlineNanos).exceptionally(_ -> {
+            throw new UnavailableException(
+                    "no quorum has answered since this gateway started, so it cannot tell what it answered before");
+        });
     }
 
     /// Asks a quorum how high an earlier life can have answered, while there is one to ask.
@@ -183,7 +182,8 @@ public final class Floor {
 
     /// The same, with the certificates of an earlier life, to which a read's floor may be raised.
     public long certifiedOrStoredHeight() {
-        return hasCaughtUp ? certifiedHeight() : Math.max(certifiedHeight(), stored.highest());
+        boolean isPastThem = hasCaughtUp || (firstConfirmed > 0 && certificates.height() >= firstConfirmed);
+        return isPastThem ? certifiedHeight() : Math.max(certifiedHeight(), stored.highest());
     }
 
     /// A caller was given this height on other grounds than a certificate that this gateway holds.
@@ -280,7 +280,8 @@ public final class Floor {
         long now = loop.nanoTime();
         fail(
                 waiter -> waiter.deadlineNanos - now <= 0,
-                "no quorum confirmed the bank's height; a caller that knows it passes min_height and own_floor");
+                "no quorum confirmed the bank's height; a caller that knows it passes min_height and own_floor,"
+                        + " though only a quorum can call an id unused");
         if (waiting > 0 && now - nextPollNanos >= 0) {
             poll();
             nextPollNanos = now + silence.failed();

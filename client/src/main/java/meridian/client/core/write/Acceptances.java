@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
 import meridian.client.Reservation;
+import meridian.client.core.trust.Certificates;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.Loop;
@@ -31,15 +32,18 @@ public final class Acceptances {
 
     private final Loop loop;
     private final Tenure tenure;
+    private final Certificates certificates;
     private final LinkedHashMap<UUID, Granted> granted = new LinkedHashMap<>();
     private @Nullable Hash opening;
+    private long openedNanos;
     private long provenMs;
     private long provenNanos;
 
     /// Every acceptance that is not in `granted` has ended by this time.
     private long forgottenMs;
 
-    public Acceptances(Loop loop, Tenure tenure) {
+    public Acceptances(Loop loop, Tenure tenure, Certificates certificates) {
+        this.certificates = certificates;
         this.loop = loop;
         this.tenure = tenure;
     }
@@ -49,6 +53,7 @@ public final class Acceptances {
         if (!head.opening().equals(tenure.opening())) return;
         if (!head.opening().equals(opening)) {
             opening = head.opening();
+            openedNanos = loop.nanoTime();
             boolean hadPredecessor = head.sequence() > 1;
             forgottenMs = hadPredecessor ? timeMs + LEASE_MS : 0;
             granted.clear();
@@ -67,11 +72,18 @@ public final class Acceptances {
     public List<Long> reserve(List<Reservation> wanted, long readMs) {
         boolean mayGrant = opening != null
                 && opening.equals(tenure.opening())
-                && readMs > forgottenMs
+                && readMs > Math.max(forgottenMs, voidedMs())
                 && loop.nanoTime() - provenNanos < FRESH_NANOS;
         var times = new ArrayList<Long>(wanted.size());
         for (Reservation each : wanted) times.add(mayGrant ? grant(each, readMs) : Reservation.NOT_YET);
         return times;
+    }
+
+    /// By when the acceptances of blocks that a restart ceremony voided have ended. Their batches can be ordered again,
+    /// and a leader can keep ledger time before their deadlines, so only the clock can tell.
+    private long voidedMs() {
+        if (certificates.restartHeight() == 0) return 0;
+        return loop.wallMillis() - (loop.nanoTime() - openedNanos) / 1_000_000 + LEASE_MS;
     }
 
     private long grant(Reservation wanted, long readMs) {
