@@ -1,7 +1,9 @@
 package meridian.client.host;
 
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import meridian.client.store.MinuteFiles;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.witness.WitnessPool;
 import meridian.transport.loop.SocketLoop;
@@ -13,6 +15,8 @@ final class EvidenceThread implements AutoCloseable {
     private final SignatureScheme scheme;
     private final Set<SocketLoop> users = new HashSet<>();
     private volatile ThreadLoop loop = newLoop();
+    private final ThreadLoop minutes = new ThreadLoop("minutes");
+    private final ThreadLoop minuteSyncs = new ThreadLoop("minutes-sync");
     private WitnessPool pool;
 
     EvidenceThread(SignatureScheme scheme) {
@@ -24,6 +28,10 @@ final class EvidenceThread implements AutoCloseable {
         users.removeIf(SocketLoop::hasEnded);
         users.add(gateway);
         return pool;
+    }
+
+    MinuteFiles minutesIn(Path data) {
+        return new MinuteFiles(data, minutes, minuteSyncs);
     }
 
     private ThreadLoop newLoop() {
@@ -44,5 +52,7 @@ final class EvidenceThread implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        minutes.stop();
+        minuteSyncs.stop();
     }
 }

@@ -25,6 +25,7 @@ import meridian.client.store.AutomaticBackups;
 import meridian.client.store.BackupOwner;
 import meridian.client.store.BackupSettings;
 import meridian.client.store.BackupStatus;
+import meridian.client.store.MinuteFiles;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
 import meridian.protocol.committee.Peer;
@@ -104,6 +105,9 @@ public final class HostedGateway implements AutoCloseable {
                 .yieldingWhile(this::yieldsToWriters);
         gatewayKey = config.gatewayKey().key();
         network = connect.apply(config.gatewayKey(), roster);
+        MinuteFiles minutes = evidence.minutesIn(data);
+        closers.add(minutes::close);
+        ifItFails.accept(minutes::close);
         var environment = new Environment(
                 genesis,
                 roster,
@@ -117,6 +121,7 @@ public final class HostedGateway implements AutoCloseable {
                 store,
                 heap,
                 evidence.poolFor(loop),
+                minutes,
                 new SecureRandom());
         gateway = new Gateway(
                 environment, config.paymentKey(), new Events(config.settings().spare()));

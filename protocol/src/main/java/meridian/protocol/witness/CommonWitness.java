@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.evidence.Charge;
@@ -27,7 +28,7 @@ final class CommonWitness implements Host {
     /// A gateway that has heard from a node within this time is as good a way to it as any.
     private static final long WAY_NANOS = 100_000_000;
 
-    record Party(Witness own, Network network) {}
+    record Party(Witness own, Network network, MinuteStore minutes) {}
 
     private record Way(Party party, long heardNanos) {}
 
@@ -47,6 +48,7 @@ final class CommonWitness implements Host {
     private final List<Misbehaviour> proofs = new ArrayList<>();
     private final List<LedgerFork> forks = new ArrayList<>();
     private EpochChain epochs;
+    private @Nullable Consumer<List<byte[]>> minutesReader;
 
     CommonWitness(Loop loop, SignatureScheme scheme, long session, Party first, EpochChain epochs) {
         this.scheme = scheme;
@@ -75,7 +77,7 @@ final class CommonWitness implements Host {
             epochs = its.checkingWith(scheme);
             witness.follow(epochs);
         }
-        parties.add(party);
+        if (parties.add(party) && minutesReader != null) party.minutes.withEarlier(minutesReader);
         // One that is behind would halt for cheats and forks that a later epoch has left behind.
         if (its.epoch() == epochs.epoch()) {
             proofs.forEach(party.own::accuse);
@@ -134,6 +136,23 @@ final class CommonWitness implements Host {
     public synchronized void forked(LedgerFork fork) {
         forks.add(fork);
         parties.forEach(party -> party.own.hear(fork));
+    }
+
+    @Override
+    public boolean keepsMinutes() {
+        return true;
+    }
+
+    @Override
+    public synchronized void keepMinutes(byte[] page) {
+        if (!parties.isEmpty()) parties.getFirst().minutes.keep(page);
+    }
+
+    /// Any party may have been the first in an earlier life, also one that has yet to join.
+    @Override
+    public synchronized void withEarlierMinutes(Consumer<List<byte[]>> reader) {
+        minutesReader = reader;
+        parties.forEach(party -> party.minutes.withEarlier(reader));
     }
 
     /// Each party's own witness decides that.

@@ -69,7 +69,7 @@ final class Minutes {
     private final List<Signed<?>> statements = new ArrayList<>();
     private final List<Settled> results = new ArrayList<>();
     private @Nullable Long notedNanos;
-    private List<Signed<?>> agreeing = List.of();
+    private final List<Signed<?>> agreeing = new ArrayList<>();
     private long reviews;
 
     Minutes(Loop loop, Host host, Senders senders, Intake intake, Inbox inbox) {
@@ -111,7 +111,7 @@ final class Minutes {
     /// Peers show a new life their strays again. What had agreed is only compared with those, and never passed on.
     void review() {
         if (reviews++ == 0) host.withEarlierMinutes(this::takeUp);
-        if (reviews > REVIEWS) agreeing = List.of();
+        if (reviews > REVIEWS) agreeing.clear();
         agreeing.forEach(intake::compareWithStrays);
     }
 
@@ -119,8 +119,8 @@ final class Minutes {
         Earlier earlier = Earlier.from(pages);
         inbox.add(() -> {
             earlier.unjudged().forEach(signed -> intake.file(signed, null, loop.nanoTime()));
-            agreeing = earlier.agreeing();
-            agreeing.forEach(intake::compareWithStrays);
+            agreeing.addAll(earlier.agreeing());
+            earlier.agreeing().forEach(intake::compareWithStrays);
         });
     }
 }

@@ -226,7 +226,7 @@ public final class Witness implements Receiver {
 
     /// Takes statements that the peer has sent, and says whether it had room.
     boolean offer(Peer from, List<Signed<?>> statements) {
-        return inbox.offer(from, Senders.bytesOf(statements), () -> file(statements, from));
+        return inbox.offer(from, Senders.bytesOf(statements), () -> noteAndFile(statements, from));
     }
 
     /// Takes a fork that another witness has found.

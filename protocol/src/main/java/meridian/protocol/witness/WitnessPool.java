@@ -31,8 +31,8 @@ public final class WitnessPool {
     }
 
     /// Takes a gateway's own witness, with what that was made from.
-    public Share join(Witness own, Network network, long session, EpochChain epochs) {
-        return new Share(new CommonWitness.Party(own, network), session, epochs);
+    public Share join(Witness own, Network network, MinuteStore minutes, long session, EpochChain epochs) {
+        return new Share(new CommonWitness.Party(own, network, minutes), session, epochs);
     }
 
     private synchronized CommonWitness place(CommonWitness.Party party, long session, EpochChain epochs) {

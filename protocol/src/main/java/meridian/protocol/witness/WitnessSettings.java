@@ -48,11 +48,11 @@ public record WitnessSettings(
                 Reported.EVERY);
     }
 
-    /// For a [CommonWitness].
+    /// For a [CommonWitness]. What it has yet to gather is not in its minutes.
     static WitnessSettings common() {
         WitnessSettings node = node();
         return new WitnessSettings(
-                Duration.ofMillis(50),
+                Duration.ofMillis(2),
                 node.tick,
                 node.patience,
                 node.retention,

@@ -62,6 +62,7 @@ public final class SimGateway extends Host {
     private Network connections = (_, _) -> {};
     private Supplier<Heap.Budgets> budgets = () -> Heap.Budgets.of(Long.MAX_VALUE);
     private SimSpool spool = new SimSpool();
+    private SimMinutes minutes = new SimMinutes();
     private PublicKey keyOnDisk;
     private PublicKey keyInUse;
     private boolean spare;
@@ -104,6 +105,7 @@ public final class SimGateway extends Host {
         kill();
         note("loses its index");
         index = null;
+        minutes = new SimMinutes();
         spool = new SimSpool();
     }
 
@@ -306,6 +308,7 @@ public final class SimGateway extends Host {
                 index,
                 new Heap(budgets.get()),
                 new WitnessPool(life.loop("evidence"), scheme),
+                minutes.reopen(),
                 machine.dice().fork());
         world.checker().banks().forgot(bank, name());
         world.checker().banks().hasHorizon(bank, environment.settings().idHorizon());

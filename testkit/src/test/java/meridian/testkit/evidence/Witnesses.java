@@ -33,6 +33,7 @@ import meridian.protocol.witness.Host;
 import meridian.protocol.witness.Witness;
 import meridian.protocol.witness.WitnessPool;
 import meridian.protocol.witness.WitnessSettings;
+import meridian.testkit.simulation.SimMinutes;
 import meridian.testkit.simulation.machine.Scheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -208,7 +209,7 @@ final class Witnesses {
 
     /// A gateway's way into the pool of a process. What nodes send it then goes there.
     WitnessPool.Share host(Party gateway) {
-        WitnessPool.Share share = pool.join(gateway.witness, gateway::send, ++lives, Members.GENESIS);
+        WitnessPool.Share share = pool.join(gateway.witness, gateway::send, new SimMinutes(), ++lives, Members.GENESIS);
         gateway.door = (from, message) -> {
             var _ = share.admit(from, message);
         };

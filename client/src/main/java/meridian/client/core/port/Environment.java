@@ -10,6 +10,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.port.Network;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.witness.MinuteStore;
 import meridian.protocol.witness.WitnessPool;
 
 /// All that a gateway is given by whoever runs it: the production host, or the simulator.
@@ -32,6 +33,7 @@ public record Environment(
         GatewayStore store,
         Heap heap,
         WitnessPool witnesses,
+        MinuteStore minutes,
         RandomGenerator random) {
     /// For logs.
     public String bankName() {

@@ -128,7 +128,7 @@ public final class Forks implements Host {
                 epochs,
                 new CaseFile(charges, forks, replaced),
                 this);
-        return environment.witnesses().join(own, environment.network(), session, epochs);
+        return environment.witnesses().join(own, environment.network(), environment.minutes(), session, epochs);
     }
 
     public void start() {
