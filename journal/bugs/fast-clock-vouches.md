@@ -10,6 +10,13 @@
 
 **What is left.** A copy that reaches the planner by another way, and whose false date falls between the last governor's report and a minute after the plan. The cure is for the report to name the governors' reports. That takes a new version of the report, which 4.0.0 cannot read, and every participant would need all those files.
 
+**The cure in full.** A report of version 4 has one more field: the hashes of the voters' reports that its bank had when it made it. `Doubt` then counts a bank with no vote only if that
+list has every voter's report of the plan, and no date is compared. A voter's report has fresh keys, so nobody can name it before it exists. `EarlierReports` and the check of dates go. Banks
+may hold a ceremony with the commands of two releases, and the earlier cannot read that report. So it needs the gate of a new version of the rules.
+
+**Why no cure fits in today's report.** A report that is false only in its date has the same bytes as a true one that was made at that date. So a planner must accept both or ask about both, and
+asking about every participant makes `--void-lost-blocks` a habit. A reference to the voters' reports cannot hide in the date either, whose spare bits a lying governor could search.
+
 **Not chosen.** Copying the last governor's date into the report. A lying governor could give the same date in two ceremonies.
 
 **Cost.** A participant whose clock is over a minute ahead must correct it and report again.

@@ -55,6 +55,27 @@ FINALIZEs or OUTCOMEs that fewer than f others signed.
 Taking a flood's statements in another order, or passing on invented views at once, would make the expected failure pass. Neither was built,
 since the cheat would only choose other views.
 
+## Why no cure was found for the flood
+
+The claim to refute: **no witness whose traffic is bounded can prove every pair that reaches honest parties, and the pairs that this one misses are worth nothing to their signer.**
+
+The cheat sends a set A of statements to one witness and a set B to another, each at positions of its own choice. A proof exists exactly if A and B share a position with
+different contents. Deciding that is set disjointness, which takes traffic in proportion to the size of the sets, even with shared randomness and a small chance of error. So a design must
+either let the cheat choose how much honest nodes send each other, or stop taking its statements at some point. A statement that is not taken has still reached the machine.
+
+| Idea | Why it is no cure |
+|---|---|
+| Keep the first statement for each position, in a bounded window | That is done, and finds every pair that one witness holds. The trouble is a pair at two witnesses |
+| Pass on a sample, chosen by a keyed hash of the position | With a key that the witnesses share, the cheat has it too, since it is one of them. With secret keys, k of n statements find the pair with a chance of about k/n |
+| Exchange digests or filters of the sets | Digests find where two sets differ, and these differ nearly everywhere. A filter takes some bits for each statement |
+| Pass on all that is near the frontier, and ignore the rest | The expected failure uses invented views, and would still fail |
+| Make the flood an offence | A proof must convince a reader who has only signatures. An honest member that was cut off, or one under a long run of failed views, signs any number of votes for blocks that no chain has. Demanding that it show their proposals takes a deadline, which convicts a slow honest member |
+| Stop reading from a member that floods, or close its link | The pair then lies unread in a socket, where today it is read and dropped. The cheat goes as free, and only the word "reach" has changed. It also lets an accomplice relay the flood, and could cut off an honest member when many views fail |
+| Pass on everything | The cheat then sets every honest node's traffic and signature checks, and slows the ledger. That is a harm, and a hidden pair is none |
+
+A missed pair is worth nothing because neither half can have counted. A half that is at a decided position, that an honest member backed, or that f others signed is exempt from the allowance. Any other
+is in no certificate and made no honest member vote, so the ledger runs exactly as if its signer had never sent it. To refute this, show a run in which a dropped statement changes what an honest party signs or answers.
+
 ## The only witness restarts
 
 A witness needs up to a second to know a stray and pass it on, and kept it in memory meanwhile. It also lost a true vote whose rival another was about to report.
@@ -69,6 +90,6 @@ delay service, it files what it had not judged. What had agreed with a result is
 | Syncing before a message is acted on | A sync more on each trip, and a node can still stop between its socket and its disk. That is a lost message, which no design proves |
 
 **Cost.** Up to 20 syncs a second on a member, for which nothing waits, and by arithmetic about 1 MB a second at full load. It was not timed.
-A gateway keeps no such log. Beyond 4,096 statements a second from a member, the rest are only in memory.
+A gateway [keeps such a log too](gateway-forgets-a-vote.md). Beyond 4,096 statements a second from a member, the rest are only in memory.
 
 **Tests.** `SoleWitnessTest` and `LimitsOfProofsTest.andOneThatFollowsAtOnce`, which all fail without it.

@@ -16,7 +16,7 @@ Storing a height ahead, as a lease, would spare most syncs. It was not chosen: a
 
 **A disk that hangs.** Take a gateway that crashes now, and one whose disk hangs now and that answers on before it crashes. With no quorum both start on the same bytes and hear the same lagging standby. The first must serve, so the second does. So one of three things must go: answers during a hang, reads after a crash in an outage, or a true floor. The second fix gave up the last, by letting answers pass after one second. The gate now gives up the first. A call ends at its own deadline, as `pending` or 503, health says `stalled` after 2 s, and the writer still serves its spare, which answers from its own disk.
 
-**What cannot be cured.** A gateway whose disk was wiped or rolled back starts on the same bytes as one that gave no later answers, and that one must serve.
+**A wiped or rolled-back disk** starts on the same bytes as one that gave no later answers. So [neither now serves](own-floor-looks-fresh.md) before a quorum has answered.
 
 **Cost.** A read just after an early answer waits for that block's COMMITs. If those are lost with the quorum, the feed at that gateway gets 503, where it gave an older page. A read at a new height, an answer from a COMMIT certificate and a spare's answer each wait for one sync, or two if one is under way. An early answer waits no longer. A bank with no spare gets no outcomes while its gateway's disk hangs, where 4.0.0 answered until its index was full.
 

@@ -30,10 +30,10 @@ needed it to take an unproved state, and now show it a ledger that stands still.
 **What is left.** A member goes ahead if the ledger stands still for 2 s and no peer that is up has the old blocks, because service must resume within 10 s of a quorum's return and it may be in
 that quorum. It takes a fork by more than f, nodes that prune, every archive out of reach and a standstill, all at once, and the question stays on disk.
 
-**Why that stays.** It is a choice, and not a necessity. As nodes prune today, a member that the quorum needs sees the same whether or not its last result is in its
-peers' history, and it must vote in the run that has no liar. `LineageTest.norDoesAMember` shows it, and is expected to fail.
+**Why that stays.** No design removes it while disks are bounded and service must resume. As nodes prune today, a member that the quorum needs sees the same whether or not its last result is in its
+peers' history, and it must vote in the run that has no liar. It is a [limit](../../docs/limits.md#proofs-of-cheating), and `LineageTest.aCheckThatNobodyCouldAnswerOutlivesARestart` shows what holds.
 
-**A design that would close it, not built.** Keeping a hash for every block costs over 600 MB a day at the benchmark's 230 blocks a second, on nodes whose disks are meant
+**A design that would narrow it, not built.** Keeping a hash for every block costs over 600 MB a day at the benchmark's 230 blocks a second, on nodes whose disks are meant
 to stay flat. An independent check noted that a pruning node need keep them only from the lowest height that a seated member has signed, which is mostly seconds.
 But that needs more than a store of its own. A node that has itself taken a state never saw those hashes, and a standby that gets a seat may stand at any height, so the hashes need
 a transfer and a repair as blocks have. Wherever that failed, the member would have to wait, and a ledger with no liar would stop.
