@@ -3,6 +3,7 @@ package meridian.client.store;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
@@ -15,22 +16,21 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import meridian.protocol.port.Loop;
 import meridian.protocol.witness.MinuteStore;
 import org.jspecify.annotations.Nullable;
 
-/// A gateway's minutes, in numbered files of a few seconds each. A page is written at once, so that it outlives the
+/// A gateway's minutes, in numbered files of a few seconds each. A page is written within 2 ms, to outlive the
 /// process, and synced soon after. The gateway goes on without them, and a failed write is tried again in a new file.
 public final class MinuteFiles implements MinuteStore, AutoCloseable {
     private static final System.Logger LOG = System.getLogger(MinuteFiles.class.getName());
-    private static final String NAME = "%019d.log";
     private static final int FRAME_BYTES = 2 * Integer.BYTES;
     private static final long WAITING_BYTES = 4 << 20;
     private static final int INHERITED_FILES = 16;
     private static final long FILE_NANOS = Duration.ofSeconds(4).toNanos();
+    private static final long GATHER_NANOS = Duration.ofMillis(2).toNanos();
     private static final long SYNC_GAP_NANOS = Duration.ofMillis(50).toNanos();
 
     private interface Work {
@@ -40,7 +40,7 @@ public final class MinuteFiles implements MinuteStore, AutoCloseable {
     private final Path folder;
     private final Loop writer;
     private final Loop syncer;
-    private final AtomicLong waitingBytes = new AtomicLong();
+    private final ByteArrayOutputStream waiting = new ByteArrayOutputStream();
     private final AtomicBoolean isSyncPlanned = new AtomicBoolean();
     private volatile boolean isClosed;
     private volatile @Nullable FileChannel open;
@@ -62,12 +62,22 @@ public final class MinuteFiles implements MinuteStore, AutoCloseable {
 
     @Override
     public void keep(byte[] page) {
-        if (waitingBytes.get() > WAITING_BYTES) return;
-        waitingBytes.addAndGet(page.length);
-        writer.post(() -> {
-            waitingBytes.addAndGet(-page.length);
-            attempt(() -> append(page));
-        });
+        var frame = ByteBuffer.allocate(FRAME_BYTES).putInt(page.length).putInt(checksumOf(page));
+        synchronized (waiting) {
+            if (waiting.size() > WAITING_BYTES) return;
+            if (waiting.size() == 0) writer.after(GATHER_NANOS, this::writeWaiting);
+            waiting.writeBytes(frame.array());
+            waiting.writeBytes(page);
+        }
+    }
+
+    private void writeWaiting() {
+        ByteBuffer frames;
+        synchronized (waiting) {
+            frames = ByteBuffer.wrap(waiting.toByteArray());
+            waiting.reset();
+        }
+        attempt(() -> append(frames));
     }
 
     /// They are deleted only some seconds after that, so short lives in between lose none.
@@ -107,13 +117,11 @@ public final class MinuteFiles implements MinuteStore, AutoCloseable {
         }
     }
 
-    private void append(byte[] page) throws IOException {
+    private void append(ByteBuffer frames) throws IOException {
         if (writer.nanoTime() - nextFileNanos >= 0) beginFile();
         FileChannel file = open;
         if (file == null) return;
-        var frame = ByteBuffer.allocate(FRAME_BYTES + page.length);
-        frame.putInt(page.length).putInt(checksumOf(page)).put(page).flip();
-        while (frame.hasRemaining()) file.write(frame);
+        while (frames.hasRemaining()) file.write(frames);
         if (isSyncPlanned.compareAndSet(false, true)) {
             syncer.after(SYNC_GAP_NANOS, () -> {
                 isSyncPlanned.set(false);
@@ -128,7 +136,7 @@ public final class MinuteFiles implements MinuteStore, AutoCloseable {
         var _ = inherited();
         while (own.size() > 1) Files.deleteIfExists(own.removeFirst());
         if (!Files.isDirectory(folder)) Files.createDirectory(folder);
-        Path next = folder.resolve(NAME.formatted(++lastNumber));
+        Path next = folder.resolve("%019d.log".formatted(++lastNumber));
         open = FileChannel.open(next, CREATE_NEW, WRITE);
         own.add(next);
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +62,9 @@ class MinuteFilesTest {
         return texts;
     }
 
+    /// A later timer of the same loop runs after those that were set before it.
     private void drain() {
-        CompletableFuture.runAsync(() -> {}, loop::post).join();
+        CompletableFuture.runAsync(() -> {}, task -> loop.after(Duration.ofMillis(10), task))
+                .join();
     }
 }

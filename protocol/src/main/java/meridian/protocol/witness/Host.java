@@ -16,7 +16,8 @@ import meridian.protocol.vote.Signed;
 import meridian.protocol.vote.Vote;
 import org.jspecify.annotations.Nullable;
 
-/// What a [Witness] tells and asks the process that runs it. All calls come on the witness's loop.
+/// What a [Witness] tells and asks the process that runs it. All calls come on the witness's loop, but those that keep
+/// a gateway's minutes.
 public interface Host {
     /// A run of views, whose last votes are stored together.
     record Page(long epoch, long number) {}

@@ -16,7 +16,7 @@ import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// Has the host store what nodes have just sent, since it takes a second to tell the strays and pass them on, and the
-/// host may stop before that. The next life takes them up.
+/// host may stop before that. The next life takes them up. Any thread may call all but [#review].
 final class Minutes {
     /// After service has resumed, and in time for a proof.
     static final Duration REVIEW_PERIOD = Duration.ofSeconds(10);
@@ -80,7 +80,7 @@ final class Minutes {
         this.inbox = inbox;
     }
 
-    void note(Peer.Node from, List<Signed<?>> sent) {
+    synchronized void note(Peer.Node from, List<Signed<?>> sent) {
         if (sent.isEmpty() || !host.keepsMinutes()) return;
         long nowNanos = loop.nanoTime();
         TokenBucket allowance = allowances.computeIfAbsent(
@@ -95,12 +95,12 @@ final class Minutes {
     }
 
     /// A result is of use only beside statements.
-    void settled(Commit result, long view) {
+    synchronized void settled(Commit result, long view) {
         if (notedNanos != null && loop.nanoTime() - notedNanos < REVIEW_PERIOD.toNanos())
             results.add(new Settled(result, view));
     }
 
-    void hand() {
+    synchronized void hand() {
         if (statements.isEmpty() && results.isEmpty()) return;
         host.keepMinutes(
                 new Writer().list(results).raw(Packing.pack(statements)).toBytes());

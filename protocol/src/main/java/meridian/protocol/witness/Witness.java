@@ -226,7 +226,11 @@ public final class Witness implements Receiver {
 
     /// Takes statements that the peer has sent, and says whether it had room.
     boolean offer(Peer from, List<Signed<?>> statements) {
-        return inbox.offer(from, Senders.bytesOf(statements), () -> noteAndFile(statements, from));
+        if (!inbox.offer(from, Senders.bytesOf(statements), () -> file(statements, from))) return false;
+        // A gateway gathers for long, so its minutes do not wait for that.
+        if (from instanceof Peer.Node node) minutes.note(node, statements);
+        minutes.hand();
+        return true;
     }
 
     /// Takes a fork that another witness has found.

@@ -48,11 +48,11 @@ public record WitnessSettings(
                 Reported.EVERY);
     }
 
-    /// For a [CommonWitness]. What it has yet to gather is not in its minutes.
+    /// For a [CommonWitness].
     static WitnessSettings common() {
         WitnessSettings node = node();
         return new WitnessSettings(
-                Duration.ofMillis(2),
+                Duration.ofMillis(50),
                 node.tick,
                 node.patience,
                 node.retention,
