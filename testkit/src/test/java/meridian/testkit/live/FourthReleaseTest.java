@@ -37,7 +37,7 @@ class FourthReleaseTest extends RecordedRelease {
                 assertGoesOn(live);
                 assertWaitingMessagesArrive(live);
                 assertExchangesStand(live, dir);
-                writeEveryKindOfFile(live);
+                writeEveryKindOfFile(live, dir);
                 live.run("down").succeeded();
             }
             Set<String> kinds = FileKinds.under(dir);
@@ -55,7 +55,10 @@ class FourthReleaseTest extends RecordedRelease {
 
     @Test
     void itsProofsOfPaymentsPass() throws Exception {
-        Path genesis = unpacked().genesisFile();
+        assertProofsOfPaymentsPass(unpacked().genesisFile(), dir);
+    }
+
+    static void assertProofsOfPaymentsPass(Path genesis, Path dir) throws Exception {
         var statuses = new ArrayList<String>();
         try (var proofs = Files.list(dir.resolve("exchanges/proofs"))) {
             for (Path proof : proofs.toList())
@@ -94,7 +97,7 @@ class FourthReleaseTest extends RecordedRelease {
     }
 
     /// Each of these takes the place of the recorded one, or rewrites settings.
-    private void writeEveryKindOfFile(LiveCluster live) throws Exception {
+    static void writeEveryKindOfFile(LiveCluster live, Path dir) throws Exception {
         Path away = Files.createDirectory(dir.resolve("messages/recorded"));
         for (String name : List.of("node", "gateway", "receipt.json", "balance.json", "proposal.json"))
             Files.move(dir.resolve(name), away.resolve(name));

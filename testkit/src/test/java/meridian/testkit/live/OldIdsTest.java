@@ -55,7 +55,13 @@ class OldIdsTest {
     Path dir;
 
     @ParameterizedTest
-    @CsvSource({"1.0.0-messages, 100020.83", "2.0.0-messages, 100020.83", "3.0.0, 100018.58", "4.0.0, 100010.62"})
+    @CsvSource({
+        "1.0.0-messages, 100020.83",
+        "2.0.0-messages, 100020.83",
+        "3.0.0, 100018.58",
+        "4.0.0, 100010.62",
+        "5.0.0, 100010.62"
+    })
     void nothingPaysAgain(String release, String payeesBalance) throws Exception {
         Cluster cluster = unpack(Path.of("src/test/fixtures", release + "-killed.zip"), dir);
         for (String proof : List.of("receipt.json", "balance.json"))
@@ -67,12 +73,15 @@ class OldIdsTest {
             // Messages between banks came with the register of agents.
             boolean hasExchanges = Files.exists(dir.resolve("exchanges"));
             if (hasExchanges) FourthReleaseTest.assertWaitingMessagesArrive(live);
-            resendByEveryRoute(live, payeesBalance, false);
-            wipeTheGateway(live);
-            resendByEveryRoute(live, payeesBalance, false);
+            // A ledger that 5.0.0 founded has the newest rules from its start.
+            if (!release.equals("5.0.0")) {
+                resendByEveryRoute(live, payeesBalance, false);
+                wipeTheGateway(live);
+                resendByEveryRoute(live, payeesBalance, false);
 
-            live.run("propose rules " + FourthRules.VERSION + " --in 2s --enact")
-                    .succeeded();
+                live.run("propose rules " + FourthRules.VERSION + " --in 2s --enact")
+                        .succeeded();
+            }
             if (hasExchanges) FourthReleaseTest.assertExchangesStand(live, dir);
             else live.run("propose agents --enact").succeeded();
             resendByEveryRoute(live, payeesBalance, true);

@@ -87,7 +87,7 @@ abstract class RecordedRelease {
         assertEquals(payeesBalance, live.balance(RecordedMessage.PAYEE));
     }
 
-    private void assertNoAlteredCopyPays(LiveCluster live) throws Exception {
+    void assertNoAlteredCopyPays(LiveCluster live) throws Exception {
         for (RecordedMessage message : RecordedMessage.allIn(dir))
             message.answerTo(message.relayed(), live, "/v1/pacs.008");
         assertEquals(payeesBalance, live.balance(RecordedMessage.PAYEE));
