@@ -1,4 +1,4 @@
-"""Open-loop load of JSON transfers and pacs.008 through both gateways of each bank, with resends of what is settled.
+"""Open-loop load of JSON transfers, pacs.008 and offers through both gateways of each bank, with resends of what is settled.
 
 Each bank is a process. It knows the outcome that each payment must get, and writes those that applied to a file.
 """
@@ -24,8 +24,10 @@ TICK_S = 0.05
 GIVE_UP_S = 40
 MESSAGES_SHARE = 0.1
 KEPT_FOR_RESENDS = 2000
+OFFERS_PER_TICK = 0.25
 OVERDRAFT_CENTS = 900_000_000_000
 FINAL = ("applied", "declined", "cancelled", "conflict", "invalid", "ACSC", "RJCT")
+LAPSES = ("payee_silent", "too_late_to_ask", "deadline_passed", "not_paid_in_time")
 PAID = ("applied", "ACSC")
 
 
@@ -49,10 +51,11 @@ class Call:
     payments: tuple[Transaction, ...]
     message_id: str = ""
     made: datetime = field(default_factory=lambda: datetime.now(UTC))
+    is_offer: bool = False  # It is paid only if its payee accepts it in time.
 
     def request(self) -> tuple[str, bytes]:
         if self.message_id:
-            return "/v1/pacs.008", message(self.message_id, self.payments, self.made)
+            return "/v1/messages" if self.is_offer else "/v1/pacs.008", message(self.message_id, self.payments, self.made)
         transfers = [{"id": p.uetr, "from": p.payer, "to": p.payee, "amount": decimal(p.cents)} for p in self.payments]
         return "/v1/transfers", json.dumps(transfers).encode()
 
@@ -112,6 +115,7 @@ class Record:
     waits: list[Wait] = field(default_factory=list)
     wrong: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
+    paid_offers: set[str] = field(default_factory=set)
 
 
 @dataclass(frozen=True)
@@ -143,6 +147,8 @@ class Payer:
             while not orders.poll(max(0, due - time.monotonic())):
                 jobs = [senders.submit(self.settle, self.transfers(max(1, round(per_tick * (1 - MESSAGES_SHARE)))), due),
                         senders.submit(self.settle, self.message(max(1, round(per_tick * MESSAGES_SHARE))), due)]
+                if self.dice.random() < OFFERS_PER_TICK:
+                    jobs.append(senders.submit(self.settle, self.offer(), due))
                 if self.settled and self.dice.random() < 0.25:
                     jobs.append(senders.submit(self.resend, *self.dice.choice(self.settled), due))
                 for job in jobs:
@@ -150,8 +156,7 @@ class Payer:
                 due += TICK_S
         with ThreadPoolExecutor(8) as senders:
             list(senders.map(lambda kept: self.resend(kept[0], kept[1], time.monotonic()), self.settled))
-            if orders.recv():
-                list(senders.map(lambda kept: self.resend_as_a_hub(*kept), self.settled))
+            list(senders.map(lambda kept: self.resend_as_a_hub(*kept), self.settled))
         self.check_what_was_held()
         self.paid.close()
         orders.send(self.record)
@@ -176,6 +181,12 @@ class Payer:
 
         return Call(f"pacs.008 with {key} and {agent}", tuple(transaction() for _ in range(count)), uuid.uuid4().hex)
 
+    def offer(self) -> Call:
+        bank = self.dice.choice([bank for bank in self.plan.banks if bank != self.plan.bank])
+        payment = replace(self.payment(), payee=f"{bank}-{self.dice.randint(1, self.plan.accounts)}", cents=self.dice.randint(1, 99),
+                          tx_id=uuid.uuid4().hex, end_to_end=uuid.uuid4().hex)
+        return Call("offer", (payment,), uuid.uuid4().hex, is_offer=True)
+
     def finals(self, call: Call, due: float, first_door: int | None = None) -> tuple[Call, list[Status]] | None:
         """Sends it whole until each payment has a final status, at the other gateway after any that is left open.
 
@@ -193,7 +204,8 @@ class Payer:
                 if first_door is None:
                     self.door = door
                 story = call.kind + ("" if first_door is None else ", resent") + "".join(f"; {cause}" for cause in causes)
-                self.record.waits.append(Wait(due, time.monotonic() - due, story))
+                if not has_lapsed(call, known[0]):
+                    self.record.waits.append(Wait(due, time.monotonic() - due, story))
                 return call, [known[index] for index in range(len(known))]
             cause = next(status for status in answers if status.code not in FINAL)
             causes[f"{cause.code} {cause.reason}"] += 1
@@ -229,7 +241,12 @@ class Payer:
         with self.lock:
             for payment, status in zip(call.payments, settled[1], strict=True):
                 self.record.counts[status.code] += 1
-                if status.code != call.expected(payment):
+                if call.is_offer and status.code in PAID:
+                    self.record.paid_offers.add(status.id)
+                    self.record.counts["offers paid"] += 1
+                if has_lapsed(call, status):
+                    self.record.counts["offers lapsed"] += 1
+                elif status.code != call.expected(payment):
                     self.fault(f"{call.kind}: {payment} got {status}")
                 if status.code in PAID:
                     self.paid.write(row_of(payment, status))
@@ -268,6 +285,11 @@ class Payer:
         self.record.wrong.append(f"{self.plan.bank}: {what}")
 
 
+def has_lapsed(call: Call, status: Status) -> bool:
+    """An offer may end at its deadline if a gateway stops under it."""
+    return call.is_offer and status.code == "RJCT" and any(reason in status.reason for reason in LAPSES)
+
+
 def is_same(one: Status, other: Status) -> bool:
     return (one.code, one.id, one.place) == (other.code, other.id, other.place)
 
@@ -284,7 +306,7 @@ class MixedLoad:
             multiprocessing.Process(target=pay, args=(plan, theirs), daemon=True).start()
             theirs.close()
 
-    def stop(self, has_switched: bool) -> dict[str, Record]:
+    def stop(self) -> dict[str, Record]:
         for orders in self.orders.values():
-            orders.send(has_switched)
+            orders.send("stop")
         return {bank: orders.recv() for bank, orders in self.orders.items()}

@@ -1,5 +1,6 @@
-"""This checkout's build and the previous release's, for a drill that runs both."""
+"""This checkout's build and the previous release's, for a drill that runs both. Run by itself, it builds the previous one."""
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -7,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-PREVIOUS_COMMIT = "90255829"
+PREVIOUS_COMMIT = "f6ad1dec"
 
 
 @dataclass(frozen=True)
@@ -18,6 +19,9 @@ class Build:
     def attempt(self, *words: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run([self.home / "meridian", *map(str, words)], capture_output=True, text=True,
                               env={**os.environ, "MERIDIAN_NO_BUILD": "1"})
+
+    def newest_rules(self) -> int:
+        return int(re.findall(r"versions 1 to (\d+) of the rules", self.attempt("--version").stdout)[0])
 
 
 def compiled(home: Path) -> Path:
@@ -51,3 +55,7 @@ def typescript_verifier() -> list[str]:
         subprocess.run(["npm", "ci", "--no-audit", "--no-fund"], cwd=home, check=True, stdout=subprocess.DEVNULL)
     subprocess.run(["npm", "run", "build"], cwd=home, check=True, stdout=subprocess.DEVNULL)
     return ["node", str(home / "build/src/main.js")]
+
+
+if __name__ == "__main__":
+    previous_build(None)

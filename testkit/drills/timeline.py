@@ -1,7 +1,7 @@
 """Reads outages and their backlogs from a benchmark's timeline."""
 import itertools
 import statistics
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 MIN_OUTAGE_S = 2
 NORMAL_MS = 250
@@ -18,7 +18,7 @@ class Outage(NamedTuple):
         return f"{self.seconds:.1f},{self.until_normal_s:.1f},{self.rate_meanwhile:.0f},{self.longest_wait_ms}"
 
 
-def outages_in(timeline: list[dict]) -> list[Outage]:
+def outages_in(timeline: list[dict[str, Any]]) -> list[Outage]:
     """Each span without a certificate, and the time from the next one until the last slow transfer is done."""
     served = [step["at_s"] for step in timeline if step["certified_per_second"] > 0]
     gaps = [(began, first) for began, first in itertools.pairwise(served) if first - began >= MIN_OUTAGE_S]
