@@ -9,12 +9,16 @@ import java.util.List;
 import meridian.testkit.simulation.WideSeeds;
 import meridian.testkit.simulation.search.Counts.Measure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/// Seeds share nothing, so they run side by side.
+@Execution(ExecutionMode.CONCURRENT)
 class SeedsTest {
     private static final int SHARE = 8;
 
