@@ -94,6 +94,7 @@ class AuditedBlocksTest {
         watcher.loseOpeningBalances();
         Interference noOldBlocks = consortium.network().drop(sent -> isOld(sent));
         skipAStretch(1500);
+        consortium.runFor(ofSeconds(3));
         HeightRange skipped = requireNonNull(unaudited());
         assertEquals(own + 1, skipped.first());
 

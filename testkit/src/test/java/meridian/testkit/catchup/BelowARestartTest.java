@@ -15,8 +15,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import meridian.client.RestartedException;
 import meridian.client.UnavailableException;
+import meridian.protocol.message.ClientMessage.Query;
 import meridian.protocol.message.ClientMessage.Reply;
+import meridian.protocol.message.ClientMessage.Unavailable;
 import meridian.protocol.message.Finding;
+import meridian.protocol.message.Question;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.proof.EpochsFile;
 import meridian.protocol.proof.Receipt;
@@ -126,9 +129,8 @@ class BelowARestartTest {
         var paid =
                 branch.awaitCertificate(bank.account(0).pay(bank.account(1), 1)).answer();
         var replies = new ArrayList<Reply>();
-        branch.network().alter(sent -> {
+        branch.network().watch(sent -> {
             if (sent.message() instanceof Reply reply && reply.finding() instanceof Finding.BatchAt) replies.add(reply);
-            return List.of(sent.message());
         });
         // A gateway that has just started remembers none.
         bank.gateway().restart();
@@ -142,14 +144,22 @@ class BelowARestartTest {
     }
 
     private CompletableFuture<Receipt> receiptFromOnly(Reply proof) {
-        kept.network()
-                .alter(sent -> List.of(
-                        sent.isTo(gateway)
-                                        && sent.message() instanceof Reply reply
-                                        && (reply.finding() instanceof Finding.BatchAt
-                                                || reply.finding() instanceof Finding.OperationAt)
-                                ? new Reply(reply.id(), List.of(), proof.anchor(), proof.finding())
-                                : sent.message()));
+        var asked = new ArrayList<Long>();
+        kept.network().alter(sent -> {
+            if (sent.isFrom(gateway)
+                    && sent.message() instanceof Query(long id, var _, var question)
+                    && (question instanceof Question.BatchAt || question instanceof Question.OperationAt))
+                asked.add(id);
+            long id = switch (sent.message()) {
+                case Reply reply -> reply.id();
+                case Unavailable refusal -> refusal.id();
+                default -> -1;
+            };
+            return List.of(
+                    sent.isTo(gateway) && asked.contains(id)
+                            ? new Reply(id, List.of(), proof.anchor(), proof.finding())
+                            : sent.message());
+        });
         var result = batchOf(proof).proof().result();
         return gateway.core().receiptAt(result.height(), result.firstIndex(), ofSeconds(2));
     }

@@ -196,7 +196,11 @@ class StateTransferTest {
         withholdBlocks(consortium, member);
         consortium.await("some old blocks", () -> member.height() > left);
         state.end();
-        consortium.network().drop(sent -> sent.isTo(member) && sent.carries(Manifest.class));
+        // A second transfer must not come to its aid.
+        consortium
+                .network()
+                .drop(sent -> sent.isTo(member) && sent.carries(Manifest.class))
+                .mayMiss();
         consortium.runFor(ofMillis(500));
         clearance.end();
 
@@ -235,8 +239,12 @@ class StateTransferTest {
     void blocksAreReplayedWhenNoSnapshotIsOnOffer() {
         Consortium consortium = busy(plan(16).standbys(1));
         SimNode empty = emptied(consortium, "standby-1");
+        var manifests = watch(consortium, Manifest.class, sent -> sent.isTo(empty));
         consortium.network().drop(sent -> sent.carries(Manifest.class));
+        var blocks = withholdBlocks(consortium, empty);
         empty.start();
+        consortium.await("a manifest is lost", () -> !manifests.isEmpty());
+        blocks.end();
 
         awaitCurrent(consortium, ofSeconds(5), List.of(empty));
         assertEquals(1, Stories.held(empty).getFirst().first());

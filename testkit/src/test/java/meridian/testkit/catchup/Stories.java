@@ -65,9 +65,8 @@ final class Stories {
     /// Collects the matching messages that are sent from now on.
     static List<Envelope> watch(Consortium consortium, Class<? extends Message> type, Predicate<Envelope> matches) {
         var seen = new ArrayList<Envelope>();
-        consortium.network().alter(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.carries(type) && matches.test(envelope)) seen.add(envelope);
-            return List.of(envelope.message());
         });
         return seen;
     }

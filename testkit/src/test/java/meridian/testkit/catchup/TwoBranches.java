@@ -56,8 +56,10 @@ final class TwoBranches {
         other.awaitCaughtUp(twin);
         twin.kill();
         kept.nodes().forEach(each -> kept.checker().distrust(each.name()));
+        // Only some of the nodes that are carried over have anything to tell.
         kept.network()
-                .drop(sent -> sent.message() instanceof EvidenceMessage || sent.message() instanceof MembershipMessage);
+                .drop(sent -> sent.message() instanceof EvidenceMessage || sent.message() instanceof MembershipMessage)
+                .mayMiss();
         node.restore(twin.disk());
         return node;
     }

@@ -27,11 +27,10 @@ class SwapReportsTest {
         long heightBefore = gateway.core().status().height();
         var sent = new ArrayList<Report>();
         var received = new ArrayList<Report>();
-        consortium.network().drop(envelope -> {
-            if (!(envelope.message() instanceof Report report)) return false;
+        consortium.network().watch(envelope -> {
+            if (!(envelope.message() instanceof Report report)) return;
             if (envelope.isFrom(gateway) && envelope.isTo(newcomer)) sent.add(report);
             if (envelope.isTo(gateway)) received.add(report);
-            return false;
         });
 
         consortium.members().getLast().kill();

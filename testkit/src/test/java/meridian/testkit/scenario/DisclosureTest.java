@@ -53,9 +53,8 @@ class DisclosureTest {
             consortium.within(ofSeconds(5)).awaitAnswers(batch);
             stranger = consortium.turnRogue(consortium.bank(STRANGER));
             consortium.runFor(ofSeconds(1));
-            consortium.network().drop(sent -> {
+            consortium.network().watch(sent -> {
                 if (sent.isTo(stranger) && sent.message() instanceof Reply reply) replies.put(reply.id(), reply);
-                return false;
             });
         }
 

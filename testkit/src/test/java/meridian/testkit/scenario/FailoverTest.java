@@ -225,10 +225,8 @@ class FailoverTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRestartedSpareThatIsCutOffDoesNotRefuseWhatItsLastLifePaid(boolean canFetchTheChain) {
-        consortium
-                .network()
-                .drop(envelope ->
-                        !canFetchTheChain && envelope.isTo(spare) && envelope.carries(ClientMessage.Reply.class));
+        if (!canFetchTheChain)
+            consortium.network().drop(envelope -> envelope.isTo(spare) && envelope.carries(ClientMessage.Reply.class));
         Operation paid = transfer(1);
         assertTrue(send(spare, paid).isApplied());
         spare.cutPower();
@@ -245,9 +243,8 @@ class FailoverTest {
     @Test
     void aMemberThatSendsOldLettersAgainPaysNothingThatWasRefused() {
         var letters = new ArrayList<Message>();
-        var taking = consortium.network().alter(envelope -> {
+        var taking = consortium.network().watch(envelope -> {
             if (envelope.isTo(writer) && envelope.carries(ClientMessage.Relay.class)) letters.add(envelope.message());
-            return List.of(envelope.message());
         });
         var cut = Plots.stopOrdering(consortium);
         consortium.runFor(ofSeconds(3));

@@ -79,10 +79,11 @@ class GatewayActsTest {
     private CompletableFuture<Hash> enact(Change change, int liars, boolean hasTakenEffect, String refusal) {
         Proposal proposal = proposalOf(change);
         var lying = consortium.members().subList(0, liars);
-        consortium
-                .network()
-                .drop(sent -> sent.message() instanceof ClientMessage.ActJudged
-                        && lying.stream().anyMatch(sent::isFrom));
+        if (liars > 0)
+            consortium
+                    .network()
+                    .drop(sent -> sent.message() instanceof ClientMessage.ActJudged
+                            && lying.stream().anyMatch(sent::isFrom));
         var gateway = consortium.bank(0).gateway().core();
         var done = gateway.enact(signed(proposal), TIMEOUT);
         for (int step = 0; step < 1000 && !done.isDone(); step++) {

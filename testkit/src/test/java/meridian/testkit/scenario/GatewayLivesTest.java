@@ -57,9 +57,8 @@ class GatewayLivesTest {
     @Test
     void aStartingGatewaySendsNothingUntilItCanSendToEveryMember() {
         var copies = new AtomicInteger();
-        consortium.network().alter(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.carries(ClientMessage.Submit.class)) copies.incrementAndGet();
-            return List.of(envelope.message());
         });
         for (int start = 0; start < 5; start++) {
             copies.set(0);
@@ -185,10 +184,9 @@ class GatewayLivesTest {
             consortium.runFor(ofMillis(random.nextInt(5) == 0 ? 1000 : 10));
         }
         var askedAfter = new ArrayList<Question.Chain>();
-        consortium.network().alter(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.message() instanceof ClientMessage.Query(var _, var _, Question.Chain asked))
                 askedAfter.add(asked);
-            return List.of(envelope.message());
         });
         bank.gateway().wipe();
         bank.gateway().start();
@@ -211,10 +209,9 @@ class GatewayLivesTest {
                     bank.submit(transfers.limit(8000).toList()).getLast());
         }
         var servers = new ArrayList<String>();
-        consortium.network().alter(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.message() instanceof ClientMessage.Reply reply && reply.finding() instanceof Finding.Chain)
                 servers.add(envelope.from());
-            return List.of(envelope.message());
         });
         bank.gateway().wipe();
         bank.gateway().start();

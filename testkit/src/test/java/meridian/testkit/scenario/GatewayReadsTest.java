@@ -214,11 +214,10 @@ class GatewayReadsTest {
         // Service can begin before the followers follow, and until then they decline every read.
         consortium.nodes().forEach(consortium::awaitCaughtUp);
         var askedFor = new AtomicInteger();
-        consortium.network().alter(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.message() instanceof ClientMessage.Query query
                     && query.question() instanceof Question.Balance balance)
                 askedFor.addAndGet(balance.accounts().size());
-            return List.of(envelope.message());
         });
         var reads = IntStream.range(0, 10_000)
                 .mapToObj(_ -> bank.gateway().balance(alice.id(), 0))

@@ -32,10 +32,9 @@ class LateGatewayTest {
         consortium.runFor(ofSeconds(2));
 
         var batches = new HashSet<Long>();
-        consortium.network().drop(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.isFrom(bank.gateway()) && envelope.message() instanceof ClientMessage.Submit(var batch))
                 batches.add(batch.header().sequence());
-            return false;
         });
         consortium.runFor(ofSeconds(5));
 

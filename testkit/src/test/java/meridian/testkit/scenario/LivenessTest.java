@@ -52,7 +52,11 @@ class LivenessTest {
                         .and(sent -> sent.carries(Nullified.class)
                                 || sent.carries(ViewEnded.class)
                                 || Plots.isHeartbeat(sent)));
-        consortium.network().drop(fromAnyOf(locked).and(sent -> sent.carries(Nullified.class)));
+        // They tell of a nullification only if they have put one together.
+        consortium
+                .network()
+                .drop(fromAnyOf(locked).and(sent -> sent.carries(Nullified.class)))
+                .mayMiss();
         consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1);
         consortium.await(
                 "the second view",

@@ -161,6 +161,6 @@ class MembersOutcomesTest {
     }
 
     private void watch() {
-        consortium.network().drop(sent -> !seen.add(sent));
+        consortium.network().watch(seen::add);
     }
 }

@@ -40,7 +40,7 @@ class ParticipantsQuestionsTest {
         RogueGateway participant = consortium.turnRogue(consortium.bank(4));
         consortium.runFor(ofSeconds(1));
         var read = new ArrayList<Operation>();
-        consortium.network().drop(sent -> {
+        consortium.network().watch(sent -> {
             if (sent.isTo(participant)
                     && sent.message() instanceof Reply reply
                     && reply.finding() instanceof Finding.BatchAt(var batch, var _)) {
@@ -50,7 +50,6 @@ class ParticipantsQuestionsTest {
             if (sent.isTo(participant)
                     && sent.message() instanceof Reply reply
                     && reply.finding() instanceof Finding.OperationAt(var proof)) read.add(proof.operation());
-            return false;
         });
 
         for (long height = 1; height <= secret.answer().height(); height++)

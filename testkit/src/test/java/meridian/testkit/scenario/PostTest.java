@@ -90,13 +90,19 @@ class PostTest {
     @ValueSource(ints = {0, 1})
     void aRelayThatLiesOnlyCostsTime(int which) {
         var consortium = small(2).start();
-        SimNode liar = consortium.nodes(Role.STANDBY).get(which);
+        var standbys = consortium.nodes(Role.STANDBY);
+        SimNode liar = standbys.get(which);
+        // Letters take one relay, so the other is away until the liar has been chosen.
+        var away = consortium.network().isolate(List.of(standbys.get(1 - which)));
+        consortium.runFor(Duration.ofSeconds(4));
         Clerk payer = clerk(consortium, 0);
         Clerk payee = clerk(consortium, 1);
         Clerk third = clerk(consortium, 2);
         payer.send(1, "first");
         third.send(1, "third");
         consortium.await("both lines", () -> payee.heard.size() == 2);
+        away.end();
+        consortium.runFor(Duration.ofMillis(600));
         var _ = consortium.network().alter(envelope -> {
             if (!envelope.isFrom(liar) || !(envelope.message() instanceof Carry real))
                 return List.of(envelope.message());

@@ -158,11 +158,10 @@ class QuietSwapTest {
     void aGatewayCallsTheStandbysOnceAMemberIsGoneAndNotBefore() {
         var consortium = Simulation.withSeed(3).standbys(3).start();
         var called = new ArrayList<String>();
-        var _ = consortium.network().alter(sent -> {
+        consortium.network().watch(sent -> {
             if (sent.isFrom(consortium.bank(0).gateway())
                     && sent.carries(ClientMessage.Poll.class)
                     && sent.to().startsWith("standby")) called.add(sent.to());
-            return List.of(sent.message());
         });
         consortium.runFor(ofSeconds(2));
         assertEquals(List.of(), called);

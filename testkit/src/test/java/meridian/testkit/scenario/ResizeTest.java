@@ -194,14 +194,18 @@ class ResizeTest {
     void anOpenOrderKeepsNoWipedMemberFromItsKeyBesideTheEarlierRelease() {
         var consortium = Simulation.withSeed(1).rules(3).standbys(3).start();
         var deafUntil = new HashMap<List<String>, Duration>();
-        consortium.network().drop(sent -> {
-            if (!(sent.message() instanceof OfferAct offer)) return false;
-            List<String> link = List.of(sent.from(), sent.to());
-            if (!(Present.unwrapped(offer) instanceof Present))
-                return consortium.now().compareTo(deafUntil.getOrDefault(link, Duration.ZERO)) < 0;
-            deafUntil.put(link, consortium.now().plusMillis(50));
-            return false;
-        });
+        // No act is lost if the senders keep clear of those 50 ms, as they should.
+        consortium
+                .network()
+                .drop(sent -> {
+                    if (!(sent.message() instanceof OfferAct offer)) return false;
+                    List<String> link = List.of(sent.from(), sent.to());
+                    if (!(Present.unwrapped(offer) instanceof Present))
+                        return consortium.now().compareTo(deafUntil.getOrDefault(link, Duration.ZERO)) < 0;
+                    deafUntil.put(link, consortium.now().plusMillis(50));
+                    return false;
+                })
+                .mayMiss();
         consortium.nodes(Role.STANDBY).forEach(Host::kill);
         order(consortium, 7);
         consortium.await("the roll call", () -> !deafUntil.isEmpty());

@@ -42,10 +42,9 @@ class RestartSignaturesTest extends SevenBanks {
 
         consortium.hosts().forEach(Host::start);
         var spoken = new ArrayList<Message>();
-        consortium.network().drop(sent -> {
+        consortium.network().watch(sent -> {
             if (signers().stream().anyMatch(sent::isFrom) && !(sent.message() instanceof FollowMessage))
                 spoken.add(sent.message());
-            return false;
         });
         consortium.runFor(ofSeconds(40));
 

@@ -52,10 +52,9 @@ class SdkFloodTest {
     }
 
     private int signedInAFlood() {
-        var _ = consortium.network().drop(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.message() instanceof ClientMessage.Submit(Batch batch))
                 signed.put(batch.hash(), batch.count());
-            return false;
         });
         for (int call = 0; call < 80; call++) {
             var array = Stream.generate(

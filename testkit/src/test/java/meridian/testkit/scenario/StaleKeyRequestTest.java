@@ -194,9 +194,8 @@ class StaleKeyRequestTest {
         members.reversed().subList(0, consortium.committee().faults()).forEach(SimNode::kill);
         consortium.runFor(ofSeconds(1));
         SimNode member = members.getFirst();
-        consortium.network().alter(envelope -> {
+        consortium.network().watch(envelope -> {
             if (envelope.isFrom(member) && envelope.message() instanceof OfferAct offer) requests.add(offer);
-            return List.of(envelope.message());
         });
         member.kill();
         var volume = member.disk().copy();

@@ -275,9 +275,9 @@ class SwapTest {
         var staying = new ArrayList<>(consortium.members());
         staying.removeLast().kill();
         var offered = new ArrayList<Envelope>();
-        consortium
-                .network()
-                .drop(envelope -> envelope.carries(ConsensusMessage.OfferAct.class) && !offered.add(envelope));
+        consortium.network().watch(envelope -> {
+            if (envelope.carries(ConsensusMessage.OfferAct.class)) offered.add(envelope);
+        });
         consortium.await("a swap is offered", () -> !offered.isEmpty());
         var payment = alice.pay(consortium.bank(0).account(0), 1);
         consortium.runFor(ofMillis(millisIntoSwap));

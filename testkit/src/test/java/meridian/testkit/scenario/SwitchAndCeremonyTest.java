@@ -38,19 +38,17 @@ class SwitchAndCeremonyTest {
                 consortium.node("core-1"),
                 new Change.SwitchRules(3, SWITCH),
                 consortium.roster().banks());
-        var lost = consortium
-                .network()
-                .drop(sent -> ordersOn
-                        && sent.message().statements().stream()
-                                .anyMatch(signed ->
-                                        signed.statement() instanceof Commit commit && commit.height() >= SWITCH));
+        if (ordersOn)
+            consortium
+                    .network()
+                    .drop(sent -> sent.message().statements().stream()
+                            .anyMatch(signed ->
+                                    signed.statement() instanceof Commit commit && commit.height() >= SWITCH));
         consortium.await("the last block", () -> consortium.height() >= SWITCH + lastCertified);
-        var stopped =
-                consortium.network().drop(sent -> !ordersOn && sent.message() instanceof ConsensusMessage.Proposal);
+        if (!ordersOn) consortium.network().drop(sent -> sent.message() instanceof ConsensusMessage.Proposal);
         consortium.runFor(ofSeconds(1));
         consortium.hosts().forEach(Host::kill);
-        lost.end();
-        stopped.end();
+        consortium.network().heal();
 
         assertTrue(new Ceremony(consortium, consortium.newDice()).hold());
 

@@ -288,7 +288,11 @@ class TrueAnswersTest {
 
     /// Fills the gateway's window and queue, and returns what empties them.
     private Runnable overload() {
-        var stall = consortium.network().hold(envelope -> envelope.carries(ClientMessage.Submit.class));
+        // A gateway that is cut off fills up without it.
+        var stall = consortium
+                .network()
+                .hold(envelope -> envelope.carries(ClientMessage.Submit.class))
+                .mayMiss();
         for (int i = 0; i < 4; i++) {
             alice.pay(bob, 1);
             consortium.runFor(ofMillis(10));

@@ -130,6 +130,7 @@ class UnknownFateTest {
         keepTheSparesIndexBehind();
         Operation paid = transfer();
         long height = send(spare, paid).height();
+        consortium.runFor(ofSeconds(2));
         consortium.network().isolate(List.of(spare));
         consortium.runFor(ofSeconds(3));
 
@@ -217,6 +218,7 @@ class UnknownFateTest {
         Operation lookedUp = transfer();
         assertTrue(send(writer, lookedUp).isApplied());
         assertNotNull(await(spare.lookup(lookedUp.id(), 0)).answer());
+        consortium.runFor(ofSeconds(2));
         consortium.network().isolate(List.of(spare));
         consortium.runFor(ofSeconds(3));
 

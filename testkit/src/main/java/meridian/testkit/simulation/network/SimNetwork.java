@@ -31,6 +31,7 @@ import meridian.testkit.simulation.machine.Trace;
 import org.jspecify.annotations.Nullable;
 
 /// Carries messages between simulated processes, and lets a scenario interfere with any of them.
+/// A test fails if it drops, alters, delays or holds messages by a rule that never touches one: see [Fault].
 public final class SimNetwork {
     private static final long WITHIN_SITE_NANOS = 100_000;
     private static final long LONGEST_OVERTAKING_NANOS = 200_000_000;
@@ -127,7 +128,15 @@ public final class SimNetwork {
 
     /// Delivers whatever messages `instead` returns, in place of each one sent.
     public Interference alter(Function<Envelope, List<? extends Message>> instead) {
-        return impose((envelope, pass) -> instead.apply(envelope).forEach(pass), () -> {});
+        var fault = Fault.planned();
+        return impose(
+                fault,
+                (envelope, pass) -> {
+                    List<? extends Message> passed = instead.apply(envelope);
+                    if (fault.isOwed() && !passed.equals(List.of(envelope.message()))) fault.strike();
+                    passed.forEach(pass);
+                },
+                () -> {});
     }
 
     /// Turns the matching heartbeats into doubts about the leader. They are unsigned hints, so safety must not depend
@@ -140,23 +149,24 @@ public final class SimNetwork {
     }
 
     public Interference delay(Predicate<Envelope> matches, Duration extra) {
-        return impose(
-                (envelope, pass) -> {
-                    if (matches.test(envelope)) scheduler.after(extra, () -> pass.accept(envelope.message()));
-                    else pass.accept(envelope.message());
-                },
-                () -> {});
+        return divert(matches, delivery -> scheduler.after(extra, delivery), () -> {});
     }
 
     /// Keeps matching messages back, and delivers them when it is ended.
     public Interference hold(Predicate<Envelope> matches) {
         var held = new ArrayList<Runnable>();
+        return divert(matches, held::add, () -> held.forEach(Runnable::run));
+    }
+
+    /// Shows it each message on its way to each receiver, and changes nothing.
+    public Interference watch(Consumer<Envelope> watcher) {
         return impose(
+                null,
                 (envelope, pass) -> {
-                    if (matches.test(envelope)) held.add(() -> pass.accept(envelope.message()));
-                    else pass.accept(envelope.message());
+                    watcher.accept(envelope);
+                    pass.accept(envelope.message());
                 },
-                () -> held.forEach(Runnable::run));
+                () -> {});
     }
 
     /// Ends every cut and rule. The weather stays.
@@ -312,7 +322,22 @@ public final class SimNetwork {
         });
     }
 
-    private Interference impose(Rule rule, Runnable atEnd) {
+    private Interference divert(Predicate<Envelope> matches, Consumer<Runnable> later, Runnable atEnd) {
+        var fault = Fault.planned();
+        return impose(
+                fault,
+                (envelope, pass) -> {
+                    if (matches.test(envelope)) {
+                        fault.strike();
+                        later.accept(() -> pass.accept(envelope.message()));
+                    } else {
+                        pass.accept(envelope.message());
+                    }
+                },
+                atEnd);
+    }
+
+    private Interference impose(@Nullable Fault fault, Rule rule, Runnable atEnd) {
         var extended = new ArrayList<>(rules);
         extended.add(rule);
         rules = extended;
@@ -322,6 +347,12 @@ public final class SimNetwork {
                 if (!inForce.remove(this)) return;
                 rules = rules.stream().filter(other -> !other.equals(rule)).toList();
                 atEnd.run();
+            }
+
+            @Override
+            public Interference mayMiss() {
+                if (fault != null) fault.excuse();
+                return this;
             }
         };
         inForce.add(interference);

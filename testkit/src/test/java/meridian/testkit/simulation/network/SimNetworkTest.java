@@ -3,10 +3,14 @@ package meridian.testkit.simulation.network;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
@@ -15,6 +19,8 @@ import meridian.testkit.simulation.machine.Machine;
 import meridian.testkit.simulation.machine.Scheduler;
 import meridian.testkit.simulation.machine.SimProcess;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimNetworkTest {
     private final Scheduler scheduler = new Scheduler();
@@ -56,6 +62,33 @@ class SimNetworkTest {
         runUntil(ofSeconds(4));
 
         assertEquals(List.of("opened", "heard"), order.subList(0, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"drop", "alter", "delay", "hold"})
+    void aFaultThatNeverStruckFailsItsTestAndIsNamed(String kind) {
+        Endpoint sender = endpoint("sender");
+        Endpoint receiver = endpoint("receiver");
+        sender.listen((_, _) -> {});
+        receiver.listen((_, _) -> {});
+        runUntil(ofSeconds(1));
+        LongConsumer story = sent -> Fault.requireEachToStrike(() -> {
+            Predicate<Envelope> first = envelope -> envelope.message().equals(beat(1));
+            Interference fault = switch (kind) {
+                case "drop" -> network.drop(first);
+                case "alter" -> network.alter(each -> List.of(first.test(each) ? beat(9) : each.message()));
+                case "delay" -> network.delay(first, ofSeconds(1));
+                default -> network.hold(first);
+            };
+            sender.send(receiver.identity, beat(sent));
+            fault.end();
+            return fault;
+        });
+
+        story.accept(1);
+        String failure = String.valueOf(
+                assertThrows(AssertionError.class, () -> story.accept(2)).getMessage());
+        assertTrue(failure.startsWith("a fault never struck: SimNetworkTest.java:"), failure);
     }
 
     private Endpoint endpoint(String name) {
