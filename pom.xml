@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>meridian</groupId>
   <artifactId>meridian-parent</artifactId>
-  <version>5.0.0</version>
+  <version>6.0.0</version>
   <packaging>pom</packaging>
 
   <modules>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>meridian</groupId>
     <artifactId>meridian-parent</artifactId>
-    <version>5.0.0</version>
+    <version>6.0.0</version>
   </parent>
   <artifactId>meridian-testkit</artifactId>
 
@@ -58,8 +58,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The seed search is the longest, so it must not start last. -->
-          <runOrder>reversealphabetical</runOrder>
           <environmentVariables>
             <MERIDIAN_OPTS>${test.processFlags}</MERIDIAN_OPTS>
             <MERIDIAN_NODE_OPTS>${test.processFlags}</MERIDIAN_NODE_OPTS>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>meridian</groupId>
     <artifactId>meridian-parent</artifactId>
-    <version>5.0.0</version>
+    <version>6.0.0</version>
   </parent>
   <artifactId>meridian-transport</artifactId>
 

@@ -22,7 +22,7 @@
     <dependency>
       <groupId>meridian</groupId>
       <artifactId>meridian-client</artifactId>
-      <version>5.0.0</version>
+      <version>6.0.0</version>
     </dependency>
   </dependencies>
 
