@@ -1,0 +1,45 @@
+# A quick run before every merge, and stages side by side
+
+All of `.ci/run` took 16 to 25 minutes on 32 cores, so it was seldom run before a merge. The aims were a run of under three minutes for every merge, and about ten minutes for everything.
+
+## What each change gained
+
+Each figure is from one run. "Idle" is a fresh machine of 32 cores that ran nothing else. "Crowded" is one that was shared, where the seconds of CPU say more than the time.
+
+| Change | Before | After | Machine |
+|---|---|---|---|
+| Compile without lint, so that tests can start | 420 s | 59 s | Crowded |
+| Lint apart from the build, with its files shared out among compilers | Part of those 420 s | 86 s, beside the tests | Crowded |
+| Lint only changed files in the quick run | 395 s of CPU | 14 s for four files | Crowded |
+| Leave out unchanged modules in the quick run | 485 s of CPU | None, if only the test kit has changed | Crowded |
+| Run the modules' tests side by side | 441 s, the sum of the eight | 90 s | Idle |
+| Run five seeds at a time | 993 s of CPU, nearly all on one thread | 373 s | Idle |
+
+The whole quick run took 171 s and 976 s of CPU on the crowded machine when it left out no module, and about 110 s and 420 s of CPU when it left out all. The cost table is the largest part of that.
+
+## Where the time goes now
+
+One run on the idle machine gave the drills 8 cores, the tests of real processes 12, and everything else 12.
+
+| Stage | Began at | Took | CPU |
+|---|---|---|---|
+| Installing tools, compiling and the start-up cache | 0 s | 105 s | 550 s |
+| The TypeScript client, the fault run and the upgrade | 105 s | 418 s | About 2,200 s |
+| The simulator's tests | 109 s | 568 s | 4,600 s |
+| The seeds | 109 s | 373 s | 993 s |
+| Real processes | 109 s | Stopped after 760 s, with 96 classes begun | Over 8,300 s |
+
+We had guessed that the seeds were the trouble, and that tests of real processes mostly wait. They do not: they kept 11 of their 12 cores busy throughout, since every node, gateway and command is a new JVM. The whole run needs about 18,000 s of CPU, which is over nine minutes of all 32 cores. So no schedule reaches ten minutes, and a further gain must come from starting fewer JVMs.
+
+After that run, real processes got 15 cores and the rest 9, which also take over the drills' cores once those are free. The longest classes start first, and the tests' commands no longer check whether `dist/` is stale. By the figures above that should take about twelve minutes. It has not been timed on an idle machine.
+
+## Faults that never struck
+
+The simulator's network now fails a test whose rule never touched a message. That exposed rules in 27 files.
+
+- Most used `drop` or `alter` only to look at messages. They now use `watch`.
+- Three made a rule that a parameter had switched off. They now make it only where it applies.
+- Four are precautions against a message that need not come, and say so with `mayMiss`.
+- Six did not test what they said. `BelowARestartTest` never showed the gateway another bank's proof, since nodes refuse that question and only replies were replaced. In `PostTest` one of the two lying relays carried no letter. In `StateTransferTest` the blocks were replayed before any manifest could be lost. In `EarlyAnswersTest`, `UnknownFateTest` and `AuditedBlocksTest` the story went on before the withheld message was sent. All six pass now that their faults strike.
+
+The first quick run also found two bugs of the product: [an interrupted reader](bugs/interrupted-by-a-freed-filter.md) and [an uncounted connection](bugs/first-connection-not-counted.md).
