@@ -69,7 +69,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         var kinship = new Kinship(sent, payers);
         Stored similar = null;
         var weighed = new HashSet<>(underOwnIds.stream().map(Stored::id).toList());
-        for (Kin kin : Stream.concat(kinship.inIndex().stream(), kinship.inFeed(ageOf(identity)).stream())
+        for (Kin kin : Stream.concat(kinship.inIndex().stream(), kinship.inFeed().stream())
                 .sorted(Comparator.comparing(each -> !each.isSure()))
                 .toList()) {
             UUID holder = followed(kin.id(), stored);
@@ -133,8 +133,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     /// Under which [EarlierPayments] may have it.
     List<UUID> earlierKeysOf(Instruction sent) {
-        return new Kinship(sent, payers)
-                .inFeed(ageOf(sent.identity())).stream().map(Kin::id).toList();
+        return new Kinship(sent, payers).inFeed().stream().map(Kin::id).toList();
     }
 
     /// Under which any release has settled this very text.
@@ -244,7 +243,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     /// id, which has not applied, and is final only if no text with that id could be paid.
     private Settlement besideKin(UUID own, boolean isSure, Instruction sent, Settlement judged) {
         Answer answer = judged.answer();
-        if (answer.isApplied() && !judged.salt().isEmpty()) return judged;
+        if (answer.isApplied() && !answer.reason().equals(Settlement.CONTENT_NOT_COMPARED)) return judged;
         if (answer.status() == Status.PENDING) return Settlement.uncertified(own, Status.PENDING, answer.reason());
         // With another header, a flagged one would not look as far back.
         boolean isInDoubt = !isSure || sent.identity().isFlagged() || answer.status() != Status.CONFLICT;

@@ -41,6 +41,9 @@ public record Identity(
     /// From the eve of a long weekend to the next business day.
     static final int DAYS_OF_A_DUPLICATE = 5;
 
+    /// No system on the way begins an `InstrId` so.
+    private static final String NOT_A_COPY = "NOTACOPY";
+
     private static final int QUALIFIERS_SOUGHT = 7;
     private static final int PLACE_OF_A_RETURN = -1;
 
@@ -151,17 +154,28 @@ public record Identity(
         return namings * (QUALIFIERS_SOUGHT * daysOfCopies().size() + DAYS_OF_A_DUPLICATE);
     }
 
-    /// When the first of those days began for its sender. Nothing is paid before its date.
+    /// Whether its sender says that it is none of the payments that an earlier release made between its accounts.
+    boolean deniesBeingACopy() {
+        return instructionId().startsWith(NOT_A_COPY);
+    }
+
+    /// The first day of an original that an earlier release paid. That left no mark of a missing date, so a dated copy
+    /// may be of one that was stamped on the day before.
+    private LocalDate firstDay() {
+        List<String> days = daysOfCopies();
+        LocalDate first = parsed(days.getLast());
+        return days.size() == 1 && first.isAfter(AgentEntry.EARLIEST) ? first.minusDays(1) : first;
+    }
+
+    /// When that day began for its sender. Nothing is paid before its date.
     long earliestPaymentMs() {
         String offset = date.substring(MessageReader.dayOf(date).length());
-        return Period.of(parsed(daysOfCopies().getLast()) + offset, created, "", List.of())
-                .fromMs();
+        return Period.of(firstDay() + offset, created, "", List.of()).fromMs();
     }
 
     /// Whether it or its original may have been paid by this time, in any zone, or have been under way.
     boolean mayBePaidBy(long timeMs) {
-        return !parsed(daysOfCopies().getLast())
-                .isAfter(AgentRegister.dayOf(timeMs).plusDays(1));
+        return !firstDay().isAfter(AgentRegister.dayOf(timeMs).plusDays(1));
     }
 
     /// Whether a transfer under this id may be of this transaction, by the rules of any release.

@@ -199,28 +199,20 @@ final class Kinship {
     }
 
     /// Where [EarlierPayments] may have it. Empty if it is dated after all that earlier releases can have paid.
-    List<Kin> inFeed(Age age) {
+    List<Kin> inFeed() {
         if (identity.identifiers().isEmpty()
                 || identity.isReturn()
                 || !mayBePaidBy(payers.view().fourth())) return List.of();
         Naming own = Naming.of(identity);
         var all = new ArrayList<Kin>();
         long sinceMs = identity.earliestPaymentMs();
-        // With a TxId and a listed agent it is found by name as a rule, so only its stamp can show that it is old.
-        long ifOldMs = own.hasTxId
-                        && payers.listsDebtorAgentOf(identity)
-                        && payers.agentsBeside(identity, MOST_AGENTS_TRIED) != null
-                        && !identity.isFlagged()
-                ? age.hasStamp() ? Math.max(sinceMs, age.earliestMs()) : Long.MAX_VALUE
-                : sinceMs;
         if (!own.hasUetr) {
             all.addAll(byName());
             addByOtherAgents(all, (agent, day) -> idOf(byTxId().name(Naming.BOTH, agent, day)));
             addLookalike(all, Origin.UETR, sinceMs);
-            addLookalike(all, Origin.UETR_AND_TX_ID, ifOldMs);
+            addLookalike(all, Origin.UETR_AND_TX_ID, sinceMs);
         }
-        if (own != Naming.BOTH || agentKind == null || identity.isFlagged())
-            addLookalike(all, Origin.PRESENT_ID, ifOldMs);
+        addLookalike(all, Origin.PRESENT_ID, sinceMs);
         if (mayBePaidBy(payers.view().cutOver())) addLookalike(all, Origin.FORMER_ID, sinceMs);
         return all;
     }
@@ -314,7 +306,7 @@ final class Kinship {
 
     /// An earlier release left at most one name, so its payment between the same accounts may be this one.
     private void addLookalike(List<Kin> all, Origin kind, long sinceMs) {
-        if (sent.from() == null) return;
+        if (sent.from() == null || identity.deniesBeingACopy()) return;
         AccountId to = sent.to();
         for (long number : to == null
                 ? List.of(EarlierPayments.ANY_ACCOUNT)

@@ -81,10 +81,6 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return names.size() == 1 ? indexOf(names.getFirst()) : NONE;
     }
 
-    boolean listsDebtorAgentOf(Identity identity) {
-        return bankOf(identity.debtorAgent(), identity.day()) == bankOf(identity);
-    }
-
     /// Every identifier that the register has for this transaction's payer. Null if it has more than so many.
     @Nullable
     List<Agent> agentsBeside(Identity identity, int most) {

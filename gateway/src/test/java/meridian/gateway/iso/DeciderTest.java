@@ -150,8 +150,8 @@ class DeciderTest {
         2027-01-03,                flag,      2027-01-08,                PDNG possible_duplicate
         2027-01-02,                flag,      2027-01-08,                pay
         2027-01-07,                '',        2027-01-08,                pay
-        2027-01-08T00:10:00+01:00, '',        2027-01-07T23:11:00Z,      RJCT id_reused
-        2027-01-07T23:11:00Z,      '',        2027-01-08T00:12:00+01:00, RJCT id_reused
+        2027-01-08T00:10:00+01:00, '',        2027-01-07T23:11:00Z,      PDNG possible_duplicate
+        2027-01-07T23:11:00Z,      '',        2027-01-08T00:12:00+01:00, PDNG possible_duplicate
         """)
     void aCopyThatShowsWhatItWasIsNotPaidAgain(String first, String gains, String later, String expected) {
         cutOver = CutOver.NONE;
@@ -186,7 +186,7 @@ class DeciderTest {
 
     /// Its id has its `EndToEndId` and `MsgId`, so no copy that differs in those can look it up.
     @Test
-    void whatTheThirdReleasePaidHoldsItsLikeOfThatDay() {
+    void whatTheThirdReleasePaidHoldsItsLikeOfThatDayAndTheNext() {
         cutOver = null;
         payWithNoName(fresh("<EndToEndId>E</EndToEndId>" + txId("T"), "2027-01-08T11:00:00Z"));
         assertEquals("PDNG possible_duplicate", said(fresh(txId("T"), "2027-01-08T11:00:00Z")));
@@ -198,7 +198,9 @@ class DeciderTest {
         assertEquals("PDNG possible_duplicate", said(fresh(txId("T") + UETR, "2027-01-08T13:00:00Z")));
         assertEquals("pay", said(copy.with(FROM, new AccountId(1, 2), null)));
         assertEquals("pay", said(copy.with(FROM, new AccountId(2, 1), null).with(FROM, null, null)));
-        assertEquals("pay", said(read(txId("T"), "founder", "2027-01-09T08:00:00Z", "2027-01-09")));
+        assertEquals("PDNG possible_duplicate", said(read(txId("T"), "founder", "2027-01-09T08:00:00Z", "2027-01-09")));
+        provenMs = Instant.parse("2027-01-10T12:00:00Z").toEpochMilli();
+        assertEquals("pay", said(read(txId("T"), "founder", "2027-01-10T08:00:00Z", "2027-01-10")));
     }
 
     @Test
@@ -216,16 +218,19 @@ class DeciderTest {
         payWithNoName(dated(UETR, "2027-01-08"));
         assertEquals("PDNG possible_duplicate", said(dated(txId("NOTPROVIDED"), "2027-01-08")));
         assertEquals("pay", said(dated(UETR.replace("5a", "6b"), "2027-01-08")));
-        assertEquals("pay", said(dated(txId("NOTPROVIDED"), "2027-01-09")));
+        assertEquals("PDNG possible_duplicate", said(dated(txId("NOTPROVIDED"), "2027-01-09")));
+        provenMs = Instant.parse("2027-01-10T12:00:00Z").toEpochMilli();
+        assertEquals("pay", said(dated(txId("NOTPROVIDED"), "2027-01-10")));
     }
 
     @Test
-    void aTxIdThatTheFourthReleasePaidHoldsItsLikeThatNamesNoAgent() {
+    void aTxIdThatTheFourthReleasePaidHoldsItsLikeUnlessThatSaysItIsNoCopy() {
         cutOver = CutOver.NONE;
         payWithNoName(read(txId("T"), "WONNDEFF", "", "2027-01-08"));
         var copy = (Decision.Repeat) decide(read(txId("T"), "member=NOTPROVIDED", "", "2027-01-08"));
         assertEquals("7/0", copy.settlement().similarAt());
-        assertEquals("pay", said(read(txId("U"), "WONNDEFF", "", "2027-01-08")));
+        assertEquals("PDNG possible_duplicate", said(read(txId("U"), "WONNDEFF", "", "2027-01-08")));
+        assertEquals("pay", said(read("<InstrId>NOTACOPY</InstrId>" + txId("U"), "WONNDEFF", "", "2027-01-08")));
     }
 
     @Test
@@ -241,9 +246,9 @@ class DeciderTest {
     @Test
     void theFeedIsNotNeededForWhatIsDatedWellAfterTheSwitchToVersion4() {
         cutOver = CutOver.NONE.withFourth(new CutOver(100, NOON));
-        assertNotEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-09")));
-        assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-10")));
-        assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T") + UETR, "2027-01-08")));
+        assertNotEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-10")));
+        assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T"), "2027-01-11")));
+        assertEquals(List.of(), decider().earlierKeysOf(dated(txId("T") + UETR, "2027-01-11")));
     }
 
     @Test

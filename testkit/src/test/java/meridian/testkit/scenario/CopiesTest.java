@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.joining;
-import static meridian.testkit.ExpectedFailure.promise;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -33,7 +32,6 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
 import meridian.protocol.roster.Roster;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.TravellingMessages;
@@ -177,27 +175,36 @@ class CopiesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norIsOneThatHasTradedAnIdentifierAndIsStampedAnewButAnotherPaymentIs(boolean hasGainedAUetr) {
+    void norIsOneThatHasTradedAnIdentifierAndIsStampedAnewButOneThatSaysItIsAnotherIs(boolean hasGainedAUetr) {
         new Run(3).tradedCopiesOfTheFourthRelease(hasGainedAUetr);
     }
 
-    /// That release left no mark of a missing date.
-    @Test
-    @KnownBug("but was: <2>")
-    void norIsOneThatHasGainedTheDateBeforeItsOriginalsStamp() {
+    /// That release left no mark of a missing date. Its original is stamped today.
+    @ParameterizedTest
+    @ValueSource(ints = {1, -1})
+    void norIsOneThatHasGainedADateBesideItsOriginalsStamp(int daysAgo) {
         var run = new Run(3);
         var agent = new AgentEntry(
                 AgentKey.bic("SPARDEFF"),
                 AgentEntry.EARLIEST,
                 run.consortium.bank(0).toString());
         run.register(List.of(agent));
-        var names = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "", 1, 1);
+        var names = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "", daysAgo, 1);
         run.payAsTheFourthReleaseDid(
                 new Form(false, Field.GIVEN, Field.ABSENT, Spelling.BIC, false, false, false, " ", "08"), names);
         run.consortium.runFor(ofSeconds(1));
-        var _ = run.send(run.xml(Run.plain(false, Field.GIVEN, Field.ABSENT, Spelling.BIC), names));
-        long paid = run.payeesBalance() - run.before;
-        promise(() -> assertEquals(1, paid));
+        String report = run.send(run.xml(Run.plain(false, Field.GIVEN, Field.ABSENT, Spelling.BIC), names));
+        assertTrue(report.contains("possible_duplicate"), report);
+        assertEquals(1, run.payeesBalance() - run.before);
+    }
+
+    @Test
+    void whatThatReleasePaidIsNotPaidAgainForSayingThatItIsNoCopy() {
+        var run = new Run(3);
+        var names = new Names(new UUID(7, 1), "T_1", "SPARDEFF", "M_1", "NOTACOPY", 0, 1);
+        run.payAsTheFourthReleaseDid(Run.plain(false, Field.GIVEN, Field.ABSENT, Spelling.BIC), names);
+        var _ = run.send(run.xml(Run.plain(true, Field.GIVEN, Field.GIVEN, Spelling.BIC), names));
+        assertEquals(1, run.payeesBalance() - run.before);
     }
 
     /// Its transfers and the cancels that hold their names are too many for one submission.
@@ -324,18 +331,12 @@ class CopiesTest {
             assertEquals(retries.size(), payeesBalance() - before);
         }
 
-        /// No register has its agent. So one that has lost a text of its original's id, and gained a UETR and a
-        /// `TxId`, has nothing left by which to be found.
+        /// No register has its agent, so a copy may have nothing left but its accounts and amount.
         void copiesOfTheFourthRelease() {
             long paid = 0;
             for (int number = 1; number <= PAIRS / 2; ) {
                 Form first = Form.any(dice);
                 Form copy = copyOf(first);
-                boolean hasLostNothing = first.hasTxId()
-                        ? first.agent == copy.agent
-                        : first.instrId != Field.GIVEN || copy.instrId == Field.GIVEN;
-                boolean looksNew = copy.hasTxId() && copy.agent.identifies() && !hasLostNothing;
-                if (looksNew && copy.hasUetr && !first.hasUetr) continue;
                 var names = new Names(new UUID(7, number), "T_" + number, "SPARDEFF", "M_" + number, "I_1", 0, number);
                 payAsTheFourthReleaseDid(first, names);
                 paid += number++;
@@ -374,8 +375,11 @@ class CopiesTest {
                 payAsTheFourthReleaseDid(pair.getFirst(), names);
                 consortium.runFor(ofSeconds(1));
                 assertTrue(send(xml(pair.getLast(), names)).contains("possible_duplicate"), pair.toString());
-                var other = new Names(new UUID(8, cents), "U_" + cents, "SPARDEFF", "N_" + cents, "", 0, cents);
-                assertTrue(send(xml(pair.getLast(), other)).contains("ACSC"), pair.toString());
+                var other =
+                        new Names(new UUID(8, cents), "U_" + cents, "SPARDEFF", "N_" + cents, "NOTACOPY-1", 0, cents);
+                assertTrue(send(xml(pair.getLast(), other)).contains("possible_duplicate"), pair.toString());
+                Form saying = plain(hasGainedAUetr, Field.GIVEN, Field.GIVEN, pair.getLast().agent);
+                assertTrue(send(xml(saying, other)).contains("ACSC"), pair.toString());
             }
         }
 
