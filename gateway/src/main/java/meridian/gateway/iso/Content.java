@@ -21,7 +21,7 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 
 /// Hashes what elements say, and not how they were written: prefixes, layout, comments, the namespace and the
-/// spelling of a number make no difference. `docs/formats/gateway.md` specifies it. The ledger holds these hashes for
+/// spelling of an amount make no difference. `docs/formats/gateway.md` specifies it. The ledger holds these hashes for
 /// ever, so any change here would turn resends into duplicates. So it hashes each name as it was written, and where
 /// [Versions] differ, once more for each of their eras.
 final class Content {
@@ -49,6 +49,8 @@ final class Content {
     /// One for each era, from the first token that differs between them.
     private final List<MessageDigest> eras = new ArrayList<>();
 
+    private final Meaning.Reader meaning = new Meaning.Reader();
+
     private boolean isReshaped;
     private boolean isAmount;
 
@@ -60,7 +62,7 @@ final class Content {
                     .filter(each -> !each.equals(written))
                     .distinct()
                     .toList();
-            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false);
+            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false, List.of());
         }
 
         private Hash in(int era) {
@@ -75,7 +77,9 @@ final class Content {
         parents.push(name);
         isReshaped |= Versions.isReshaped(parent, name);
         Versions.Renaming renaming = Versions.renaming(parent, name);
-        if (renaming == null) token('<', name.equals("BIC") ? "BICFI" : name);
+        String latest = renaming != null ? renaming.after() : name.equals("BIC") ? "BICFI" : name;
+        meaning.token('<', latest);
+        if (renaming == null) token('<', latest);
         else token('<', name, era -> renaming.in(Versions.ERAS.get(era)));
         isAmount = false;
         if (xml.getAttributeCount() == 0) return;
@@ -84,7 +88,11 @@ final class Content {
             if (XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI.equals(xml.getAttributeNamespace(i))) continue;
             attributes.merge(xml.getAttributeLocalName(i), xml.getAttributeValue(i), (a, b) -> a + " " + b);
         }
-        attributes.forEach((attribute, value) -> token('@', attribute + "=" + normalised(value)));
+        attributes.forEach((attribute, value) -> {
+            String text = attribute + "=" + normalised(value);
+            token('@', text);
+            meaning.token('@', text);
+        });
         isAmount = attributes.containsKey("Ccy");
     }
 
@@ -97,12 +105,21 @@ final class Content {
             text = text.replace(" ", "").toUpperCase(Locale.ROOT);
         }
         token('=', text);
+        Spelling spelling = Spelling.of(element, text);
+        boolean isOfAnotherSchema = spelling == null && !isAmount && parents.contains("SplmtryData");
+        meaning.value(text, isOfAnotherSchema ? Spelling.ofUnknownType(text) : spelling);
     }
 
     void close() {
         token('>', "");
+        meaning.token('>', "");
         parents.pop();
         isAmount = false;
+    }
+
+    /// Of the elements that were added since the last call, with no notes.
+    Meaning.Part finishMeaning() {
+        return meaning.finish();
     }
 
     /// Adds something that holds for the elements and is not among them.

@@ -23,11 +23,11 @@ public sealed interface Decision {
     /// A transfer for which the payee's bank is not asked.
     record Pay(UUID id, Hash content, Instruction instruction) implements Write {
         private Reference reference(Seal seal, Payers payers, boolean isAccepted, boolean isBankTransfer) {
+            Variants variants = instruction.variants();
+            Seal.Names names =
+                    MeaningCheck.addedTo(new Kinship(instruction, payers).names(), variants.meanings(), seal);
             return IdentifierCheck.addedTo(
-                    seal.paying(instruction.variants().version(), isAccepted, new Kinship(instruction, payers).names()),
-                    id,
-                    instruction.identity(),
-                    isBankTransfer);
+                    seal.paying(variants.version(), isAccepted, names), id, instruction.identity(), isBankTransfer);
         }
 
         @Override

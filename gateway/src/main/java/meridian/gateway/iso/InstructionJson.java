@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -71,6 +72,10 @@ public final class InstructionJson {
 
     /// In each era: its content, its former content, and that bound to its twins.
     private static final int MAX_CONTENTS_LENGTH = 3 * Versions.ERAS.size() * 2 * Hash.BYTES;
+
+    /// A [Meaning] goes among the other contents, after these 16 bytes. A gateway of 5.0.0 refuses any new field, and
+    /// takes this for a content that no seal has.
+    private static final String MEANING = "00".repeat(2 * Long.BYTES);
 
     private InstructionJson() {}
 
@@ -215,11 +220,14 @@ public final class InstructionJson {
     }
 
     private static void write(JsonGenerator json, Variants variants) {
-        if (!variants.contents().isEmpty()) {
-            json.writeStringProperty(
-                    "other_contents",
-                    variants.contents().stream().map(Hash::toString).collect(joining()));
-        }
+        HexFormat hex = HexFormat.of();
+        String others = Stream.concat(
+                        variants.meanings().stream()
+                                .map(each -> MEANING + hex.toHexDigits(each.outline()) + hex.toHexDigits(each.times())),
+                        variants.contents().stream().map(Hash::toString))
+                .limit(MAX_CONTENTS_LENGTH / (2 * Hash.BYTES))
+                .collect(joining());
+        writeUnlessEmpty(json, "other_contents", others);
         if (variants.version() > 0) json.writeNumberProperty("version", variants.version());
         if (variants.isListed()) json.writeBooleanProperty("listed", true);
     }
@@ -227,12 +235,15 @@ public final class InstructionJson {
     private static Variants variants(Fields fields) {
         String all = fields.has("other_contents") ? fields.text("other_contents") : "";
         var contents = new ArrayList<Hash>();
+        var meanings = new ArrayList<Meaning>();
         for (int at = 0; at < all.length(); at += 2 * Hash.BYTES) {
-            contents.add(content(all.substring(at, Math.min(all.length(), at + 2 * Hash.BYTES))));
+            Hash other = content(all.substring(at, Math.min(all.length(), at + 2 * Hash.BYTES)));
+            if (all.startsWith(MEANING, at)) meanings.add(new Meaning(other.c(), other.d()));
+            else contents.add(other);
         }
         long version = fields.has("version") ? fields.number("version") : 0;
         if (version > Versions.UNSTATED) throw new Invalid("wrong_type", "'version' is at most " + Versions.UNSTATED);
-        return new Variants(contents, (int) version, fields.flag("listed"));
+        return new Variants(contents, (int) version, fields.flag("listed"), meanings);
     }
 
     private static Instruction instruction(Fields fields, Vocabulary words) {

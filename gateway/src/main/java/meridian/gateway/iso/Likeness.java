@@ -43,14 +43,27 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
 
     private Settlement judgeSealed(Operation.Transfer transfer) {
         Settlement found = judgeSeal(transfer.reference(), stored.outcome().reason());
-        if (found == null) {
-            boolean mayBeOfAnotherVersion = sent.variants().mayBeOfAnotherVersionThan(transfer.reference());
-            return mayBeOfAnotherVersion && mayHaveMoved(transfer.from(), transfer.to()) ? undecided() : duplicate();
-        }
+        if (found == null) found = judgeMeaning(transfer);
         // The directory may have changed since.
         boolean areAsSent = transfer.from().equals(sent.from()) && transfer.to().equals(sent.to());
-        if (areAsSent || found.salt().isEmpty()) return found;
+        if (areAsSent || !found.answer().status().isCertified()) return found;
         return new Settlement(found.id(), found.answer(), found.salt(), transfer, "", "");
+    }
+
+    /// For a seal of other content. No salt is given, since none opens it with this text.
+    private Settlement judgeMeaning(Operation.Transfer transfer) {
+        Reference reference = transfer.reference();
+        OptionalInt keyId = Seal.keyIdOf(reference);
+        Seal own = keyId.isEmpty() ? null : keys.sealWith(keyId.getAsInt(), sent.content());
+        if (own == null) return duplicate();
+        boolean mayHavePaid = mayHaveMoved(transfer.from(), transfer.to());
+        return switch (MeaningCheck.compare(reference, sent.variants().meanings(), own.checkKey())) {
+            case SAME -> replayed(stored.outcome().reason(), "");
+            case SAME_BUT_FOR_TIMES -> stored.outcome().isApplied() ? undecided() : duplicate();
+            case NOTHING -> mayHavePaid ? undecided() : duplicate();
+            case ANOTHER ->
+                mayHavePaid && sent.variants().mayBeOfAnotherVersionThan(reference) ? undecided() : duplicate();
+        };
     }
 
     /// A rejection from before 3.0.0 has no reason, so the present one is all there is.

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,11 +52,13 @@ final class MessageReader {
     private final List<Transaction> transactions = new ArrayList<>();
     private final List<Content.Hashes> formerContents = new ArrayList<>();
     private final Map<Hash, Integer> timesRepeated = new HashMap<>();
+    private final Set<Long> outlines = new HashSet<>();
     private final Content content = new Content();
     private final RouteTerms terms = new RouteTerms();
     private final StringBuilder characters = new StringBuilder();
     private String version = "";
     private Content.@Nullable Hashes sharedTerms;
+    private Meaning.@Nullable Part sharedMeaning;
     private String currency = "";
     private boolean isRecast;
 
@@ -109,6 +112,7 @@ final class MessageReader {
             readElement(HEADER.children.get(xml.getLocalName()), SHARED_TERMS.contains(xml.getLocalName()));
         }
         sharedTerms = content.finish();
+        sharedMeaning = content.finishMeaning();
     }
 
     /// Reads the element at whose start the reader stands.
@@ -155,7 +159,8 @@ final class MessageReader {
     }
 
     private void readTransaction() throws XMLStreamException {
-        if (sharedTerms == null) throw malformed("GrpHdr is missing before the first CdtTrfTxInf");
+        if (sharedTerms == null || sharedMeaning == null)
+            throw malformed("GrpHdr is missing before the first CdtTrfTxInf");
         if (transactions.size() == maxTransactions) throw Pacs008.tooMany();
         readElement(TRANSACTION, true);
         String date = values.getOrDefault(Field.DATE, text(Field.GROUP_DATE));
@@ -177,11 +182,14 @@ final class MessageReader {
                 isFlagged);
         Content.Hashes present = finishContent(sharedTerms, identity);
         Content.Hashes former = formerContents.getLast();
+        List<Meaning> meanings = Meaning.of(sharedMeaning, content.finishMeaning(), identity);
+        // Its like earlier in the message is no original of it.
+        if (!meanings.isEmpty() && !outlines.add(meanings.getFirst().outline())) meanings = List.of();
         transactions.add(new Transaction(
                 identity,
                 present.written(),
                 former.written(),
-                present.variants(version).and(former.variants(version)),
+                present.variants(version).and(former.variants(version)).meaning(meanings),
                 references,
                 currency,
                 amount,

@@ -14,15 +14,18 @@ import org.jspecify.annotations.Nullable;
 /// A bank's secrets for making salts. A salt follows from a secret and the content, so each of the bank's gateways
 /// seals a resend as the first attempt was sealed, and none has to store anything.
 public final class SaltKeys {
-    private record Key(int id, Hash secret) {
+    private record Key(int id, Hash secret, long checkKey) {
         static Key of(Hash secret) {
-            return new Key((int) (Sha256.of("pacs.008-key-id/1", secret).a() >>> Integer.SIZE), secret);
+            return new Key(
+                    (int) (Sha256.of("pacs.008-key-id/1", secret).a() >>> Integer.SIZE),
+                    secret,
+                    Sha256.of("meaning-key/1", secret).a());
         }
 
         Seal seal(Hash content) {
             Hash salt = Sha256.of("pacs.008-salt/1", out -> out.put(secret).put(content));
             Seal seal = Seal.of(id, Arrays.copyOf(salt.encoded(), Seal.SALT_BYTES), content);
-            return new Seal(seal.reference(), seal.salt(), maskOf(seal.reference()));
+            return new Seal(seal.reference(), seal.salt(), maskOf(seal.reference()), checkKey);
         }
 
         int maskOf(Reference seal) {

@@ -24,7 +24,8 @@ import meridian.protocol.operation.SealNames;
 ///
 /// @param salt in hexadecimal
 /// @param mask hides the payee's reason for a rejection: see [SaltKeys#maskOf]. It is 0 where that is not known
-public record Seal(Reference reference, String salt, int mask) {
+/// @param checkKey hides a [MeaningCheck]. It follows from the secret alone, and is 0 where that is not known
+public record Seal(Reference reference, String salt, int mask, long checkKey) {
     public static final int SALT_BYTES = 16;
 
     private static final short TAG = 0x0801;
@@ -50,6 +51,10 @@ public record Seal(Reference reference, String salt, int mask) {
     /// @param isAliasFirst whether the first is its `TxId`'s beside a UETR, by which a return may quote it
     /// @param hasPointers whether the seal is short, and cancels hold the rest
     record Names(List<Long> all, boolean isAliasFirst, boolean isLong, boolean hasPointers) {}
+
+    public Seal(Reference reference, String salt, int mask) {
+        this(reference, salt, mask, 0);
+    }
 
     public static Seal of(int keyId, byte[] salt, Hash content) {
         Hash hash = Sha256.of("pacs.008-seal/1", out -> out.raw(salt).put(content));

@@ -10,8 +10,9 @@ import meridian.protocol.operation.Reference;
 /// @param contents its content with the element names of other [Versions], where that differs
 /// @param version 0, or its schema's if it has an element whose content in another version cannot be worked out
 /// @param isListed whether a row of the directory gave one of its accounts, so that it may have had others
-public record Variants(List<Hash> contents, int version, boolean isListed) {
-    public static final Variants NONE = new Variants(List.of(), 0, false);
+/// @param meanings empty unless it has a value that may have been spelled otherwise
+public record Variants(List<Hash> contents, int version, boolean isListed, List<Meaning> meanings) {
+    public static final Variants NONE = new Variants(List.of(), 0, false, List.of());
 
     /// Whether a seal that binds none of these contents may still be of this transaction, in another shape.
     public boolean mayBeOfAnotherVersionThan(Reference stored) {
@@ -21,7 +22,11 @@ public record Variants(List<Hash> contents, int version, boolean isListed) {
     }
 
     Variants listed() {
-        return new Variants(contents, version, true);
+        return new Variants(contents, version, true, meanings);
+    }
+
+    Variants meaning(List<Meaning> all) {
+        return all.isEmpty() ? this : new Variants(contents, version, isListed, all);
     }
 
     /// With those of another content of the same transaction.
@@ -30,6 +35,6 @@ public record Variants(List<Hash> contents, int version, boolean isListed) {
         List<Hash> all = Stream.concat(contents.stream(), more.contents.stream())
                 .distinct()
                 .toList();
-        return new Variants(all, version, isListed);
+        return new Variants(all, version, isListed, meanings);
     }
 }

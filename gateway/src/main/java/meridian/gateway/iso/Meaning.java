@@ -1,0 +1,82 @@
+package meridian.gateway.iso;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.List;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import org.jspecify.annotations.Nullable;
+
+/// What a transaction says, however its values are spelled. Its [Content] keeps the spelling of all but amounts, and
+/// can never change. A [MeaningCheck] puts this beside it.
+///
+/// @param outline the hash of all but its times
+/// @param times the hash of those
+public record Meaning(long outline, long times) {
+    /// What a header's terms or a transaction's elements say.
+    ///
+    /// @param hasSpellings whether any value can be spelled otherwise
+    record Part(Hash outline, Hash times, boolean hasSpellings) {}
+
+    /// Of a transaction. Empty if its content is all that it can have been.
+    static List<Meaning> of(Part header, Part body, Identity identity) {
+        if (!identity.date().isEmpty()) return List.of(of(header, body, identity, identity.dayOfNames()));
+        if (identity.hasUetr())
+            return header.hasSpellings || body.hasSpellings ? List.of(of(header, body, identity, "")) : List.of();
+        // A copy that is stamped anew keeps the day, and one whose stamp is moved to another zone keeps the instant.
+        Spelling stamp = Spelling.ofTime(Content.normalised(identity.created()));
+        return List.of(
+                of(header, body, identity, identity.dayOfNames()),
+                of(header, body, identity, "at " + (stamp == null ? "" : stamp.firm() + stamp.rest())));
+    }
+
+    private static Meaning of(Part header, Part body, Identity identity, String day) {
+        Hash outline = Sha256.of(
+                "pacs.008-outline/1",
+                out -> out.put(header.outline)
+                        .put(body.outline)
+                        .text(day)
+                        .text(identity.isNamed() ? "" : identity.messageId()));
+        return new Meaning(outline.a(), header.times.a() ^ body.times.b());
+    }
+
+    /// Takes the tokens of a [Content].
+    static final class Reader {
+        private static final int BUFFERED_CHARS = 1 << 14;
+
+        private final MessageDigest outline = Sha256.newDigest();
+        private final MessageDigest times = Sha256.newDigest();
+        private final StringBuilder tokens = new StringBuilder();
+        private boolean hasSpellings;
+
+        void token(char kind, String text) {
+            tokens.append('\0').append(kind).append(text);
+            if (tokens.length() > BUFFERED_CHARS) flush();
+        }
+
+        /// @param spelling null if it is only text
+        void value(String text, @Nullable Spelling spelling) {
+            if (spelling == null) {
+                token('=', text);
+                return;
+            }
+            hasSpellings = true;
+            token('~', spelling.firm());
+            times.update((spelling.rest() + '\0').getBytes(UTF_8));
+        }
+
+        /// Of all that was added since the last call.
+        Part finish() {
+            flush();
+            var part = new Part(Hash.at(outline.digest(), 0), Hash.at(times.digest(), 0), hasSpellings);
+            hasSpellings = false;
+            return part;
+        }
+
+        private void flush() {
+            outline.update(tokens.toString().getBytes(UTF_8));
+            tokens.setLength(0);
+        }
+    }
+}
