@@ -17,6 +17,7 @@ import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
+import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.iso.Obstacle;
@@ -48,6 +49,8 @@ final class IsoRoutes {
     private static final long BYTES_OF_A_KIN = 56;
 
     private static final long STARTED_MS = System.currentTimeMillis();
+
+    private static final FinalAnswers FINAL_ANSWERS = new FinalAnswers();
 
     private IsoRoutes() {}
 
@@ -211,6 +214,7 @@ final class IsoRoutes {
                 call.gateway(),
                 call.tenant().saltKeys(),
                 (keys, timeout) -> call.tenant().exchange().earlierPayments(keys, timeout),
+                FINAL_ANSWERS,
                 STARTED_MS,
                 call.tenant().iso().stampZone(),
                 System::nanoTime,

@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -53,6 +54,7 @@ final class Attempt {
     private final SaltKeys keys;
     private final List<Instruction> instructions;
     private final LedgerCalls ledger;
+    private final Recollection finals;
     private final Decision[] decisions;
     private final Settlement[] settlements;
     private final Map<UUID, CompletableFuture<Optional<Stored>>> fetched = new ConcurrentHashMap<>();
@@ -75,14 +77,17 @@ final class Attempt {
     /// By transaction, the seal of its offer, since the bank's secret may change before its verdict comes.
     private final Map<Integer, Seal> offered = new ConcurrentHashMap<>();
 
-    Attempt(Decider decider, SaltKeys keys, List<Instruction> instructions, LedgerCalls ledger) {
+    Attempt(Decider decider, SaltKeys keys, List<Instruction> instructions, LedgerCalls ledger, Recollection finals) {
         this.decider = decider;
         this.keys = keys;
         this.instructions = instructions;
         this.ledger = ledger;
+        this.finals = finals;
         decisions = instructions.stream().map(decider::decide).toArray(Decision[]::new);
-        ids = instructions.stream().map(decider::idsOf).toList();
         settlements = new Settlement[decisions.length];
+        ids = IntStream.range(0, decisions.length)
+                .mapToObj(i -> recalls(i) && isPaid(i) ? List.<UUID>of() : decider.idsOf(instructions.get(i)))
+                .toList();
     }
 
     static Settlement unavailable(UUID id, Throwable failure) {
@@ -101,11 +106,11 @@ final class Attempt {
     }
 
     /// The same, but each transaction is written as soon as its payee's bank has answered. Before it asks, it looks
-    /// only at what this
-    /// gateway knows of the ids, which costs no trip. Whatever that misses, the submission finds.
+    /// only at what this gateway knows of the ids, which costs no trip. Whatever that misses, the submission finds.
     CompletableFuture<List<Settlement>> askAndSettle(Asking asking) {
         List<Integer> writing = where(this::writes);
-        CompletableFuture<Void> looking = conclude(where(i -> !writes(i)));
+        CompletableFuture<Void> looking = CompletableFuture.allOf(
+                lookBeside(where(i -> !isUnanswered(i) && !isPaid(i))), conclude(where(i -> !writes(i))));
         return ledger.knownAmong(writing, ids::get)
                 .thenCompose(known -> lookOrFail(known, LedgerCalls.ANY_HEIGHT))
                 .thenCompose(_ -> orFail(unanswered(writing), lookAtEarlier(writing)))
@@ -125,9 +130,22 @@ final class Attempt {
     List<Settlement> soFar(String reason) {
         return IntStream.range(0, decisions.length)
                 .mapToObj(i -> isUnanswered(i)
-                        ? Settlement.uncertified(decisions[i].id(), Status.PENDING, reason)
+                        ? finals.keep(
+                                instructions.get(i), Settlement.uncertified(decisions[i].id(), Status.PENDING, reason))
                         : settlements[i])
                 .toList();
+    }
+
+    /// A rejection that is recalled must still warn of what has paid since under another of its ids.
+    private CompletableFuture<Void> lookBeside(List<Integer> rejected) {
+        if (rejected.isEmpty()) return CompletableFuture.allOf();
+        return ledger.knownAmong(
+                        rejected,
+                        i -> ids.get(i).stream()
+                                .filter(id -> !id.equals(settlements[i].id()))
+                                .toList())
+                .thenCompose(known ->
+                        known.isEmpty() ? CompletableFuture.allOf() : lookOrFail(known, LedgerCalls.ANY_HEIGHT));
     }
 
     private CompletableFuture<Void> askAndWrite(int i, Asking asking) {
@@ -153,9 +171,11 @@ final class Attempt {
                 .thenCompose(_ -> lookOrFail(unanswered(some), LedgerCalls.NEWEST))
                 .thenRun(() -> {
                     for (int i : unanswered(some)) {
-                        settlements[i] = decisions[i] instanceof Decision.Wait(UUID id, Obstacle why)
-                                ? Settlement.uncertified(id, Status.INVALID, why.label())
-                                : Settlement.uncertified(decisions[i].id(), Status.PENDING, ID_FREED);
+                        answer(
+                                i,
+                                decisions[i] instanceof Decision.Wait(UUID id, Obstacle why)
+                                        ? Settlement.uncertified(id, Status.INVALID, why.label())
+                                        : Settlement.uncertified(decisions[i].id(), Status.PENDING, ID_FREED));
                     }
                 });
     }
@@ -165,15 +185,20 @@ final class Attempt {
     }
 
     /// Names are left to the writer. They are many, and what it finds under one is not paid, so no order is lost.
+    /// A crowd's claim is not, since an earlier request may have made it for this very crowd.
     private CompletableFuture<List<Integer>> withAUsedId(List<Integer> some) {
         // A pointer may lead to a transfer that moved nothing, and must not be written for a copy.
         if (!decider.payers().hasLongSeals()) return completedFuture(some);
-        List<UUID> asked = some.stream()
+        Stream<UUID> claims = some.stream()
+                .flatMap(i -> decider.claimOfCrowd(instructions.get(i)).stream())
+                .map(Operation::id)
+                .distinct();
+        Stream<UUID> others = some.stream()
                 .map(ids::get)
                 .filter(each -> each.size() > 1)
                 .flatMap(List::stream)
-                .filter(id -> !SealNames.isOfAName(id))
-                .toList();
+                .filter(id -> !SealNames.isOfAName(id));
+        List<UUID> asked = Stream.concat(claims, others).toList();
         return ledger.usedAmong(asked, LedgerCalls.ANY_HEIGHT)
                 .thenApply(used -> some.stream()
                         .filter(i -> !Collections.disjoint(used, ids.get(i)))
@@ -191,7 +216,7 @@ final class Attempt {
     private CompletableFuture<Void> tryAgain(List<Integer> some, int submissionsLeft) {
         if (!some.isEmpty() && submissionsLeft > 0)
             return orFail(some, lookAndWrite(some, some, null, submissionsLeft));
-        for (int i : some) settlements[i] = Settlement.uncertified(decisions[i].id(), Status.PENDING, CONTENDED);
+        for (int i : some) answer(i, Settlement.uncertified(decisions[i].id(), Status.PENDING, CONTENDED));
         return CompletableFuture.allOf();
     }
 
@@ -265,7 +290,7 @@ final class Attempt {
                         answer.replayed(),
                         answer.basis());
             }
-            settlements[i] = new Settlement(decisions[i].id(), answer, isCertified ? salts.get(position) : "");
+            answer(i, new Settlement(decisions[i].id(), answer, isCertified ? salts.get(position) : ""));
         }
     }
 
@@ -275,7 +300,7 @@ final class Attempt {
 
     private CompletableFuture<Void> orFail(List<Integer> some, CompletableFuture<Void> step) {
         return step.exceptionally(failure -> {
-            for (int i : some) settlements[i] = unavailable(decisions[i].id(), failure);
+            for (int i : some) answer(i, unavailable(decisions[i].id(), failure));
             return null;
         });
     }
@@ -291,7 +316,7 @@ final class Attempt {
                 if (isSubmittedNext && isPlainResend(i, used)) resent.add(i);
                 else if (ids.get(i).stream().anyMatch(used::contains)) found.add(i);
             }
-            return decideAnew(found);
+            return decideAnew(found, used::contains);
         });
     }
 
@@ -312,7 +337,7 @@ final class Attempt {
                 .thenCompose(found -> {
                     earlier.putAll(found);
                     keysOf.values().removeIf(each -> each.stream().noneMatch(found::containsKey));
-                    return decideAnew(List.copyOf(keysOf.keySet()));
+                    return decideAnew(List.copyOf(keysOf.keySet()), _ -> true);
                 });
     }
 
@@ -320,34 +345,49 @@ final class Attempt {
         return some.stream().filter(i -> writes(i) && !resent.contains(i)).toList();
     }
 
-    private CompletableFuture<Void> decideAnew(List<Integer> some) {
+    private CompletableFuture<Void> decideAnew(List<Integer> some, Predicate<UUID> mayBeUsed) {
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (List<Integer> window :
                 some.stream().gather(Gatherers.windowFixed(FETCHED_AT_ONCE)).toList()) {
-            done = done.thenCompose(_ -> CompletableFuture.allOf(
-                    window.stream().map(this::decideAnew).toArray(CompletableFuture<?>[]::new)));
+            done = done.thenCompose(_ -> CompletableFuture.allOf(window.stream()
+                    .map(i -> finals.inTurn(instructions.get(i), () -> decideAnew(i, mayBeUsed)))
+                    .toArray(CompletableFuture<?>[]::new)));
         }
         return done.thenRun(fetched::clear);
     }
 
-    private CompletableFuture<Void> decideAnew(int i) {
+    private CompletableFuture<Void> decideAnew(int i, Predicate<UUID> mayBeUsed) {
+        if (isUnanswered(i) && recalls(i)) return CompletableFuture.allOf();
         var stored = new ConcurrentHashMap<UUID, Stored>();
         Stream<UUID> sought = Stream.concat(
-                ids.get(i).stream(),
+                ids.get(i).stream().filter(mayBeUsed),
                 decider.earlierKeysOf(instructions.get(i)).stream().filter(earlier::containsKey));
         return CompletableFuture.allOf(sought.map(id -> fetch(id, stored)).toArray(CompletableFuture<?>[]::new))
-                .thenRun(() -> {
+                .thenCompose(_ -> {
                     Decision anew = decider.decide(instructions.get(i), stored, keys);
                     decisions[i] = anew instanceof Decision.Pay ? heard.getOrDefault(i, anew) : anew;
                     weighed.put(i, stored.keySet());
-                    if (decisions[i] instanceof Decision.Repeat(Settlement found)) settlements[i] = found;
+                    return decisions[i] instanceof Decision.Repeat(Settlement found)
+                            ? onceSaved(found, stored.get(found.id())).thenAccept(settled -> answer(i, settled))
+                            : CompletableFuture.allOf();
                 })
                 .thenCompose(_ -> ledger.certified(sequelsBefore(decisions[i], stored.values())))
                 .thenRun(() -> {})
                 .exceptionally(failure -> {
-                    settlements[i] = unavailable(decisions[i].id(), failure);
+                    answer(i, unavailable(decisions[i].id(), failure));
                     return null;
                 });
+    }
+
+    /// A respelled return or pacs.009 does not open its seal, so it cannot stand in for a message that was lost.
+    private CompletableFuture<Settlement> onceSaved(Settlement found, @Nullable Stored paid) {
+        if (!found.answer().isApplied()
+                || !found.salt().isEmpty()
+                || paid == null
+                || !(paid.operation() instanceof Operation.Transfer transfer)
+                || !IdentifierCheck.announcesMessage(transfer.reference())) return completedFuture(found);
+        return ledger.offLoop(ledger.storedBy(BookkeepingIds.ofKeptMessage(found.id()), LedgerCalls.NEWEST))
+                .thenApply(mark -> mark.isPresent() ? found : found.stillPending(Settlement.NOT_SAVED));
     }
 
     /// Only release 4.0.0 reads them.
@@ -370,6 +410,21 @@ final class Attempt {
                             ? completedFuture(found)
                             : fetch(target, into).thenApply(_ -> found);
                 });
+    }
+
+    private void answer(int i, Settlement found) {
+        settlements[i] = finals.keep(instructions.get(i), found);
+    }
+
+    /// Answers it, if another request has found its final answer.
+    private boolean recalls(int i) {
+        Settlement known = finals.recall(instructions.get(i));
+        if (known != null) settlements[i] = known;
+        return known != null;
+    }
+
+    private boolean isPaid(int i) {
+        return settlements[i].answer().isApplied();
     }
 
     private boolean isUnanswered(int i) {

@@ -21,6 +21,9 @@ public record Settlement(
     /// The reason of a transfer that release 1.0.0 paid, which can be compared by accounts and amount only.
     public static final String CONTENT_NOT_COMPARED = "content_not_compared";
 
+    /// Pending: it has paid, but its message is not known to be on two disks.
+    public static final String NOT_SAVED = "message_not_saved";
+
     public Settlement(UUID id, Answer answer, String salt) {
         this(id, answer, salt, null, "", "");
     }

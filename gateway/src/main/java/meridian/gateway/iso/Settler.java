@@ -34,6 +34,7 @@ public record Settler(
         Gateway gateway,
         SaltKeys keys,
         EarlierPayments earlier,
+        FinalAnswers finals,
         long startedMs,
         @Nullable ZoneId zone,
         LongSupplier nanoTime,
@@ -54,18 +55,18 @@ public record Settler(
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
-        return run(instructions, rejecting, false, await, timeout, attempt -> attempt.settle(turn));
+        return run(instructions, rejecting, false, await, timeout, Recollection.NONE, attempt -> attempt.settle(turn));
     }
 
     /// The same, but it pays only what the payee's bank accepts. When the caller's patience ends, it answers with what
-    /// it
-    /// has, and goes on until the timeout.
+    /// it has, and goes on until the timeout.
     public CompletableFuture<List<Settlement>> askAndSettle(
             List<Instruction> instructions, Asking asking, Await await, Duration timeout, CompletionStage<?> patience) {
         boolean makesOffers = !(asking instanceof Asking.Nobody);
+        Recollection known = finals.at(gateway, keys, await);
         var begun = new AtomicReference<Attempt>();
         CompletableFuture<List<Settlement>> answer = completedFuture(instructions)
-                .thenCompose(all -> run(all, Rejecting.ALL, makesOffers, await, timeout, attempt -> {
+                .thenCompose(all -> run(all, Rejecting.ALL, makesOffers, await, timeout, known, attempt -> {
                     begun.set(attempt);
                     return attempt.askAndSettle(asking);
                 }))
@@ -76,7 +77,9 @@ public record Settler(
                 () -> {
                     Attempt attempt = begun.get();
                     answer.complete(
-                            attempt != null ? attempt.soFar(UNDER_WAY) : eachId(instructions, Settler::underWay));
+                            attempt != null
+                                    ? attempt.soFar(UNDER_WAY)
+                                    : eachId(instructions, known, Settler::underWay));
                 },
                 executor);
         return answer;
@@ -131,6 +134,7 @@ public record Settler(
             boolean makesOffers,
             Await await,
             Duration timeout,
+            Recollection known,
             Function<Attempt, CompletableFuture<List<Settlement>>> way) {
         var ledger = new LedgerCalls(gateway, earlier, nanoTime, executor, await, timeout);
         return upToDate(instructions, makesOffers, ledger)
@@ -147,14 +151,16 @@ public record Settler(
                             .toList();
                     return WonAgents.among(claimed, ledger).thenApply(won -> decider(payers, rejecting, won));
                 })
-                .thenCompose(decider -> way.apply(new Attempt(decider, keys, instructions, ledger)))
-                .exceptionallyAsync(failure -> eachId(instructions, id -> Attempt.unavailable(id, failure)), executor);
+                .thenCompose(decider -> way.apply(new Attempt(decider, keys, instructions, ledger, known)))
+                .exceptionallyAsync(
+                        failure -> eachId(instructions, known, id -> Attempt.unavailable(id, failure)), executor);
     }
 
-    private List<Settlement> eachId(List<Instruction> instructions, Function<UUID, Settlement> answer) {
+    private List<Settlement> eachId(
+            List<Instruction> instructions, Recollection known, Function<UUID, Settlement> answer) {
         Decider decider = decider(payersAt(gateway), Rejecting.ALL, Set.of());
         return instructions.stream()
-                .map(each -> answer.apply(decider.decide(each).id()))
+                .map(each -> known.keep(each, answer.apply(decider.decide(each).id())))
                 .toList();
     }
 

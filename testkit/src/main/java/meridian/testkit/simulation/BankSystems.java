@@ -32,6 +32,7 @@ import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.BookkeepingIds;
 import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.Directory;
+import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs002;
@@ -78,6 +79,7 @@ public final class BankSystems {
         final SaltKeys keys;
         final SimSpool spool;
         final Lives exchanges;
+        final FinalAnswers finals = new FinalAnswers();
 
         Life(SimGateway gateway) {
             core = gateway.core();
@@ -114,7 +116,7 @@ public final class BankSystems {
         }
 
         Settler settler() {
-            return new Settler(core, keys, new FeedSearch(core), 0, null, loop::nanoTime, loop::post);
+            return new Settler(core, keys, new FeedSearch(core), finals, 0, null, loop::nanoTime, loop::post);
         }
     }
 
@@ -240,7 +242,8 @@ public final class BankSystems {
         for (SimBank bank : consortium.banks())
             marks.add(new Offer(bank.index(), BookkeepingIds.ofRelease(offer.payer(), offer.id())));
         marks.add(new Offer(offer.payer(), BookkeepingIds.ofKeptMessage(offer.id())));
-        Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, 1).recast();
+        Posted posted = Pacs008.readAndKeep(pacs008.getBytes(UTF_8), null, Integer.MAX_VALUE)
+                .recast();
         var sent = posted.document().messages().getFirst().transactions().getFirst();
         amounts.putIfAbsent(offer, Translator.amountOf(sent, consortium.genesis()));
         if (Kind.of(posted.document().messages().getFirst().version()) == Kind.BANK_TRANSFER) agreement.accepted(offer);

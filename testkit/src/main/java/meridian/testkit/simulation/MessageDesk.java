@@ -16,6 +16,7 @@ import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
+import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
@@ -71,6 +72,7 @@ record MessageDesk(World world, int bank) {
                             gateway.core(),
                             KEYS,
                             new FeedSearch(gateway.core()),
+                            new FinalAnswers(),
                             0,
                             null,
                             world.scheduler()::nowNanos,

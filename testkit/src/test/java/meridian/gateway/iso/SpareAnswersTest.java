@@ -92,6 +92,7 @@ class SpareAnswersTest {
                 spare.core(),
                 keys,
                 new FeedSearch(spare.core()),
+                new FinalAnswers(),
                 0,
                 null,
                 () -> consortium.now().toNanos(),

@@ -1,7 +1,6 @@
 package meridian.testkit.http;
 
 import static java.util.UUID.randomUUID;
-import static meridian.testkit.ExpectedFailure.promise;
 import static meridian.testkit.iso.IsoDocuments.member;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
@@ -15,7 +14,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.UUID;
 import meridian.protocol.operation.SealNames;
-import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,7 +71,6 @@ class ResendsApiTest extends MessagesOverHttp {
     }
 
     @Test
-    @KnownBug("but was: <[1400.00, 1400.00]>")
     void aCrowdThatSpansTwoRequestsKeepsItsPlaceInTheSecond() throws Exception {
         String json = """
                 {"identifiers": "bulk-77\\n%s\\n%s\\n", "crowd": %d, "date": "2027-01-05", "created": "2027-01-05T09:00:00Z",
@@ -85,7 +82,7 @@ class ResendsApiTest extends MessagesOverHttp {
         String later = json.formatted("", "F", 0, "3".repeat(64), 78);
         String answer = post("B01", path, "[" + member + "," + later + "]").text();
         List<String> balances = List.of(balance("B02-77"), balance("B02-78"));
-        promise(() -> assertEquals(List.of("1800.00", "1000.00"), balances, answer));
+        assertEquals(List.of("1800.00", "1000.00"), balances, answer);
     }
 
     /// As `submit` of 4.0.0 sends them.

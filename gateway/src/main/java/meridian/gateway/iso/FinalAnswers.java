@@ -1,0 +1,121 @@
+package meridian.gateway.iso;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import meridian.client.Answer;
+import meridian.client.Await;
+import meridian.client.GatewayState;
+import meridian.client.Lineage;
+import meridian.client.Status;
+import meridian.client.core.Gateway;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
+
+/// The last final answers that a process has found for messages. The index of ids cannot replay those, since the
+/// payee's verdict gave some of their transfers' fields. So without these each resend would fetch a receipt for each of
+/// its transactions before it could answer. Any thread may call it.
+public final class FinalAnswers {
+    /// Six of the largest requests, in about 15 MB.
+    private static final int MOST = 1 << 15;
+
+    /// @param bank its secrets stand for one bank's gateway
+    /// @param lineage since a restart ceremony can void an answer
+    private record Key(
+            SaltKeys bank,
+            Lineage lineage,
+            UUID id,
+            Hash content,
+            boolean isFlagged,
+            @Nullable AccountId from,
+            @Nullable AccountId to,
+            @Nullable Obstacle obstacle) {}
+
+    private final SequencedMap<Key, Settlement> answers = new LinkedHashMap<>();
+    private final Map<Key, CompletableFuture<?>> lastLooks = new ConcurrentHashMap<>();
+
+    private synchronized @Nullable Settlement get(Key key) {
+        return answers.get(key);
+    }
+
+    private synchronized void put(Key key, Settlement settlement) {
+        answers.putLast(key, settlement);
+        if (answers.size() > MOST) answers.pollFirstEntry();
+    }
+
+    /// As one request sees them.
+    Recollection at(Gateway gateway, SaltKeys keys, Await await) {
+        return new View(gateway, keys, await);
+    }
+
+    private final class View implements Recollection {
+        private final Gateway gateway;
+        private final SaltKeys keys;
+        private final Await await;
+        private final boolean isHalted;
+
+        View(Gateway gateway, SaltKeys keys, Await await) {
+            this.gateway = gateway;
+            this.keys = keys;
+            this.await = await;
+            isHalted = gateway.status().state() == GatewayState.HALTED;
+        }
+
+        @Override
+        public @Nullable Settlement recall(Instruction sent) {
+            Settlement known = isHalted || gateway.isOutdated() ? null : get(keyOf(sent));
+            return known == null
+                            || (await == Await.COMMIT && known.answer().basis().isEarly())
+                    ? null
+                    : known;
+        }
+
+        @Override
+        public Settlement keep(Instruction sent, Settlement found) {
+            Status status = found.answer().status();
+            if (!status.isCertified() && status != Status.CONFLICT) {
+                Settlement known = recall(sent);
+                return known == null ? found : known;
+            }
+            put(keyOf(sent), status.isCertified() ? replayed(found) : found);
+            return found;
+        }
+
+        @Override
+        public CompletableFuture<Void> inTurn(Instruction sent, Supplier<CompletableFuture<Void>> look) {
+            Key key = keyOf(sent);
+            var ended = new CompletableFuture<Void>();
+            CompletableFuture<?> before = lastLooks.put(key, ended);
+            return (before == null ? CompletableFuture.allOf() : before)
+                    .thenCompose(_ -> look.get())
+                    .whenComplete((_, _) -> {
+                        lastLooks.remove(key, ended);
+                        ended.complete(null);
+                    });
+        }
+
+        private Key keyOf(Instruction sent) {
+            Identity identity = sent.identity();
+            return new Key(
+                    keys,
+                    gateway.lineage(),
+                    identity.formerId(),
+                    sent.content(),
+                    identity.isFlagged(),
+                    sent.from(),
+                    sent.to(),
+                    sent.obstacle());
+        }
+    }
+
+    private static Settlement replayed(Settlement first) {
+        Answer was = first.answer();
+        var again = new Answer(was.status(), was.reason(), was.height(), was.index(), true, was.basis());
+        return new Settlement(first.id(), again, first.salt(), first.stored(), first.appliedAt(), first.similarAt());
+    }
+}
