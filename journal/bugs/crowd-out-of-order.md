@@ -6,6 +6,8 @@
 
 **Cause.** The two were a crowd, and the first request claimed their message's name. The writer took that claim for a rival of the second, signed the rest, and left it to be sent again.
 
-**Open.** One cure was tried: a request had its crowds' claims certified before it sent its transfers, and took its own claim for no rival. That kept the order, but `CopiesTest` then found a payment of a bulk that neither copy made, under version 3 of the rules. So it was undone. Only looking the claim up first is no cure, since the request before may not have sent it yet. Ending a submission at its first overtaken position has not been tried.
+**Cure.** It has two halves. A gateway looks a crowd's claim up before it writes, and so takes its own crowd's for no rival. That alone is no cure, since the request before may not have sent the claim yet. So `submit` waits for the end of its earlier requests before one that continues a crowd.
 
-**Test.** `ResendsApiTest.aCrowdThatSpansTwoRequestsKeepsItsPlaceInTheSecond`, which is expected to fail.
+**What failed.** A request had its crowds' claims certified before it sent its transfers. That kept the order, but `CopiesTest` then found a payment of a bulk that neither copy made, under version 3 of the rules.
+
+**Test.** `ResendsApiTest.aCrowdThatSpansTwoRequestsKeepsItsPlaceInTheSecond` and `SubmitMessagesTest.aRequestThatContinuesACrowdWaitsForThoseBeforeIt`.

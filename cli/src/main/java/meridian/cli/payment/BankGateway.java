@@ -106,7 +106,8 @@ public final class BankGateway {
         return send(body, turn, wait, _ -> {});
     }
 
-    /// The same, for a caller that needs more of the outcomes' JSON than the answers.
+    /// The same, for a caller that needs more of the outcomes' JSON than the answers. It is given none if the
+    /// gateway has read nothing.
     List<Answer> send(Body body, @Nullable Turn turn, Duration wait, Consumer<byte[]> outcomes)
             throws InterruptedException {
         String query = "?await=" + await.label();
@@ -127,7 +128,7 @@ public final class BankGateway {
         List<Answer> answers = result.value().answers;
         http.raiseFloor(answers.stream().mapToLong(Answer::height).max().orElse(0));
         if (hasOpenAttempt) answers.replaceAll(Answer::besideOpenAttempt);
-        outcomes.accept(result.value().json);
+        if (!result.value().wasUnread) outcomes.accept(result.value().json);
         return answers;
     }
 
@@ -236,8 +237,7 @@ public final class BankGateway {
     private record Outcomes(byte[] json, List<Answer> answers, boolean wasUnread) {
         static Outcomes unread(int count) {
             var answers = Collections.nCopies(count, Answer.uncertified(Status.REFUSED, Reasons.OVERLOADED));
-            return new Outcomes(
-                    JSON.writeValueAsBytes(Collections.nCopies(count, Json.object())), new ArrayList<>(answers), true);
+            return new Outcomes(new byte[0], new ArrayList<>(answers), true);
         }
 
         /// The other gateway shares an overload, and may not share any other trouble. One that is cut off still

@@ -21,6 +21,12 @@ interface Rows {
     /// Whether it and the next row both apply, or neither does.
     boolean isLinked(int row);
 
+    /// The number that it shares with the like transactions of its message, or 0. A gateway must know of the first of
+    /// those before it is sent a later one, or it takes that for a copy until the rows after it have been paid.
+    default long crowdOf(int row) {
+        return 0;
+    }
+
     /// Makes one attempt, and returns an answer for each of these rows. Several threads may call it.
     List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException;
 }

@@ -3,18 +3,22 @@ package meridian.cli.payment;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.BiFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.cli.Causes;
 import meridian.cli.Overlap;
@@ -148,6 +152,8 @@ final class Submission {
         private final BankGateway gateway;
         private final Series series = new Series();
         private final Deadline deadline;
+        private final Set<Long> crowdsBegun = new HashSet<>();
+        private final Phaser underWay = new Phaser(1);
         private volatile @Nullable RuntimeException failure;
         private volatile boolean isGivenUp;
 
@@ -160,10 +166,22 @@ final class Submission {
             int chunkSize = Math.min(BankGateway.MAX_PER_REQUEST, inFlight);
             IntStream.iterate(0, first -> first < rows.length, first -> endOfChunk(rows, first + chunkSize))
                     .mapToObj(first -> Arrays.copyOfRange(rows, first, endOfChunk(rows, first + chunkSize)))
-                    .map(chunk -> new Chunk(series.next(), chunk))
+                    .map(this::begin)
                     .gather(Overlap.map(Math.min(inFlight / chunkSize, Series.MOST_UNDER_WAY), this::settle))
                     .forEach(answered::addAndGet);
             if (failure != null) throw failure;
+        }
+
+        /// One that continues a [crowd][Rows#crowdOf] waits for the end of all before it.
+        private Chunk begin(int[] rows) {
+            Set<Long> crowds = IntStream.of(rows)
+                    .mapToObj(transfers::crowdOf)
+                    .filter(crowd -> crowd != 0)
+                    .collect(Collectors.toSet());
+            if (!Collections.disjoint(crowdsBegun, crowds)) underWay.arriveAndAwaitAdvance();
+            crowdsBegun.addAll(crowds);
+            underWay.register();
+            return new Chunk(series.next(), rows);
         }
 
         /// A linked group goes in one request.
@@ -184,13 +202,15 @@ final class Submission {
                     if (left.isZero()) isGivenUp = true;
                     else Thread.sleep(Collections.min(List.of(left, pauseAfter(failures, latestAnswer(open[0])))));
                 }
+                if (open.length == 0) series.settle(chunk.number);
             } catch (InterruptedException e) {
                 isGivenUp = true;
             } catch (RuntimeException e) {
                 failure = e;
                 isGivenUp = true;
+            } finally {
+                underWay.arriveAndDeregister();
             }
-            if (open.length == 0) series.settle(chunk.number);
             return chunk.rows.length - open.length;
         }
 

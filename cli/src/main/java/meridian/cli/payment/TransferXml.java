@@ -167,6 +167,11 @@ final class TransferXml implements PaymentFile {
     }
 
     @Override
+    public long crowdOf(int row) {
+        return payments.get(row).instruction().twins().crowd();
+    }
+
+    @Override
     public List<Answer> send(BankGateway gateway, int[] rows, Turn turn, Duration wait) throws InterruptedException {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
@@ -187,7 +192,7 @@ final class TransferXml implements PaymentFile {
             if (!String.valueOf(refusal.getMessage()).contains("the only fields are")) throw refusal;
             throw new CommandFailure(InstructionJson.OF_ANOTHER_RELEASE, refusal);
         }
-        for (int i = 0; i < rows.length; i++) extras.set(rows[i], said.get(i));
+        for (int i = 0; i < said.size(); i++) extras.set(rows[i], said.get(i));
         return answers;
     }
 
@@ -215,7 +220,7 @@ final class TransferXml implements PaymentFile {
                         + " send it with a new CreDtTm and a present settlement date";
             case POSSIBLE_DUPLICATE ->
                 "it may be a copy of an earlier transaction, so send it as it was first sent, under its first MsgId."
-                        + " If it is another payment, give it a TxId and a MsgId of its own, or a later date";
+                        + " If it is another payment, give it a TxId and a MsgId of its own, and an InstrId that begins with NOTACOPY";
             case AMBIGUOUS_PAYER, AMBIGUOUS_PAYEE ->
                 "the message gives a clearing system, agent, branch, issuer, scheme or account type that the"
                         + " directory's row lacks. Add it in that column, or * in an account's row if it does not matter";
