@@ -6,7 +6,7 @@
 
 **Cause.** The content that a seal binds evens out amounts only, and other content under a used id was taken for another payment.
 
-**Cure.** The content cannot change: the ledger holds its hashes, and a payee of 5.0.0 computes it again. So a long seal also carries a keyed check of the transaction's *meaning*, in the place of a name. It tells the same payment (the first status) from one that differs only in times (`PDNG`) and from another (`RJCT`). A seal with no check proves nothing, so beside it a resend with a date or a time is `PDNG`.
+**Cure.** The content cannot change: the ledger holds its hashes, and a payee of 5.0.0 computes it again. So a long seal also carries a keyed check of the transaction's *meaning*, in the place of a name. It tells the same payment (the first status) from one that differs only in times (`PDNG`) and from another (`RJCT`). A seal with no check proves nothing, so beside it a resend with a time is `PDNG`. The first version said so for a date too, and `IdentityTest` then found corrections that never became final. So where the settlement date is the only such value, its 116 spellings are tried.
 
 | Option | Why not |
 |---|---|

@@ -15,16 +15,18 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLStreamReader;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import org.jspecify.annotations.Nullable;
 
 /// Hashes what elements say, and not how they were written: prefixes, layout, comments, the namespace and the
 /// spelling of an amount make no difference. `docs/formats/gateway.md` specifies it. The ledger holds these hashes for
 /// ever, so any change here would turn resends into duplicates. So it hashes each name as it was written, and where
 /// [Versions] differ, once more for each of their eras.
-final class Content {
+public final class Content {
     private static final String PURPOSE = "pacs.008-content/1";
 
     /// Starts each token. No version of XML allows it in a name or a text.
@@ -62,12 +64,47 @@ final class Content {
                     .filter(each -> !each.equals(written))
                     .distinct()
                     .toList();
-            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false, List.of());
+            return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false, List.of(), null);
         }
 
         private Hash in(int era) {
             return inEras.isEmpty() ? written : inEras.get(era);
         }
+    }
+
+    /// What has been added so far, as it was written and in each era.
+    public static final class Begun {
+        private final List<MessageDigest> digests;
+
+        private Begun(List<MessageDigest> digests) {
+            this.digests = digests;
+        }
+
+        Stream<Hash> finishedWith(String note, String last) {
+            byte[] rest = (MARK + "#" + normalised(note) + MARK + "#" + normalised(last)).getBytes(UTF_8);
+            return digests.stream().map(each -> Hash.at(copyOf(each).digest(rest), 0));
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Begun begun && hashes().equals(begun.hashes());
+        }
+
+        @Override
+        public int hashCode() {
+            return hashes().hashCode();
+        }
+
+        private List<Hash> hashes() {
+            return finishedWith("", "").toList();
+        }
+    }
+
+    Begun soFar() {
+        flush();
+        return new Begun(Stream.concat(Stream.of(digest), eras.stream())
+                .map(Content::copyOf)
+                .toList());
     }
 
     /// The element at whose start the reader stands.

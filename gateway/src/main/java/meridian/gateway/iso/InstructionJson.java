@@ -243,7 +243,7 @@ public final class InstructionJson {
         }
         long version = fields.has("version") ? fields.number("version") : 0;
         if (version > Versions.UNSTATED) throw new Invalid("wrong_type", "'version' is at most " + Versions.UNSTATED);
-        return new Variants(contents, (int) version, fields.flag("listed"), meanings);
+        return new Variants(contents, (int) version, fields.flag("listed"), meanings, null);
     }
 
     private static Instruction instruction(Fields fields, Vocabulary words) {

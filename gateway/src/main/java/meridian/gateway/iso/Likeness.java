@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -7,6 +9,7 @@ import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.client.Reasons;
 import meridian.client.Status;
+import meridian.gateway.iso.MeaningCheck.Finding;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -57,7 +60,15 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
         Seal own = keyId.isEmpty() ? null : keys.sealWith(keyId.getAsInt(), sent.content());
         if (own == null) return duplicate();
         boolean mayHavePaid = mayHaveMoved(transfer.from(), transfer.to());
-        return switch (MeaningCheck.compare(reference, sent.variants().meanings(), own.checkKey())) {
+        Finding found = MeaningCheck.compare(reference, sent.variants().meanings(), own.checkKey());
+        ZonedDates dates = sent.variants().zonedDates();
+        if (found == Finding.NOTHING && dates != null) {
+            boolean isSame = dates.contents()
+                    .anyMatch(content -> requireNonNull(keys.sealWith(keyId.getAsInt(), content))
+                            .matches(reference));
+            found = isSame ? Finding.SAME : Finding.ANOTHER;
+        }
+        return switch (found) {
             case SAME -> replayed(stored.outcome().reason(), "");
             case SAME_BUT_FOR_TIMES -> stored.outcome().isApplied() ? undecided() : duplicate();
             case NOTHING -> mayHavePaid ? undecided() : duplicate();

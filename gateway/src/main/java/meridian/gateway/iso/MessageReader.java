@@ -180,16 +180,19 @@ final class MessageReader {
                 date,
                 text(Field.CREATED),
                 isFlagged);
-        Content.Hashes present = finishContent(sharedTerms, identity);
+        Meaning.Part body = content.finishMeaning();
+        content.note(List.of(sharedTerms), "");
+        ZonedDates dates = body.hasSpellings() || sharedMeaning.hasSpellings() ? null : zonedDatesOf(identity);
+        Content.Hashes present = finishContent(identity);
         Content.Hashes former = formerContents.getLast();
-        List<Meaning> meanings = Meaning.of(sharedMeaning, content.finishMeaning(), identity);
+        List<Meaning> meanings = Meaning.of(sharedMeaning, body, identity);
         // Its like earlier in the message is no original of it.
         if (!meanings.isEmpty() && !outlines.add(meanings.getFirst().outline())) meanings = List.of();
         transactions.add(new Transaction(
                 identity,
                 present.written(),
                 former.written(),
-                present.variants(version).and(former.variants(version)).meaning(meanings),
+                present.variants(version).and(former.variants(version)).meaning(meanings, dates),
                 references,
                 currency,
                 amount,
@@ -219,11 +222,18 @@ final class MessageReader {
         OF_TRANSACTION.forEach(values::remove);
     }
 
+    /// Not for a pacs.009 or a return, whose `ACSC` also says that its message is saved, which a short seal leaves
+    /// open.
+    private @Nullable ZonedDates zonedDatesOf(Identity identity) {
+        if (identity.date().isEmpty() || isRecast) return null;
+        List<String> lastNotes = identity.hasUetr() ? List.of("") : List.of("", required(Field.MESSAGE_ID));
+        return new ZonedDates(content.soFar(), identity.dayOfNames(), lastNotes);
+    }
+
     /// A UETR or a `TxId` names a transaction in any message. With neither it belongs to its message, as it did with no
     /// UETR up to release 3.0.0. With no UETR and no date, the day on which its message was made is all that tells
     /// this month's order from the last.
-    private Content.Hashes finishContent(Content.Hashes headerTerms, Identity identity) {
-        content.note(List.of(headerTerms), "");
+    private Content.Hashes finishContent(Identity identity) {
         content.note(identity.date().isEmpty() && !identity.hasUetr() ? dayOf(identity.created()) : identity.date());
         Content.Hashes inAnyMessage = identity.isNamed() && !identity.hasUetr() ? content.finishedWith("") : null;
         content.note(identity.hasUetr() ? "" : required(Field.MESSAGE_ID));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
 
 /// What else the same transaction may have been when it was first sent.
 ///
@@ -11,8 +12,14 @@ import meridian.protocol.operation.Reference;
 /// @param version 0, or its schema's if it has an element whose content in another version cannot be worked out
 /// @param isListed whether a row of the directory gave one of its accounts, so that it may have had others
 /// @param meanings empty unless it has a value that may have been spelled otherwise
-public record Variants(List<Hash> contents, int version, boolean isListed, List<Meaning> meanings) {
-    public static final Variants NONE = new Variants(List.of(), 0, false, List.of());
+/// @param zonedDates null unless the only such value is its date, and its text is at hand
+public record Variants(
+        List<Hash> contents,
+        int version,
+        boolean isListed,
+        List<Meaning> meanings,
+        @Nullable ZonedDates zonedDates) {
+    public static final Variants NONE = new Variants(List.of(), 0, false, List.of(), null);
 
     /// Whether a seal that binds none of these contents may still be of this transaction, in another shape.
     public boolean mayBeOfAnotherVersionThan(Reference stored) {
@@ -22,11 +29,11 @@ public record Variants(List<Hash> contents, int version, boolean isListed, List<
     }
 
     Variants listed() {
-        return new Variants(contents, version, true, meanings);
+        return new Variants(contents, version, true, meanings, zonedDates);
     }
 
-    Variants meaning(List<Meaning> all) {
-        return all.isEmpty() ? this : new Variants(contents, version, isListed, all);
+    Variants meaning(List<Meaning> all, @Nullable ZonedDates dates) {
+        return all.isEmpty() ? this : new Variants(contents, version, isListed, all, dates);
     }
 
     /// With those of another content of the same transaction.
@@ -35,6 +42,6 @@ public record Variants(List<Hash> contents, int version, boolean isListed, List<
         List<Hash> all = Stream.concat(contents.stream(), more.contents.stream())
                 .distinct()
                 .toList();
-        return new Variants(all, version, isListed, meanings);
+        return new Variants(all, version, isListed, meanings, zonedDates);
     }
 }

@@ -91,6 +91,14 @@ class SpellingsApiTest extends FollowUpsOverHttp {
         if (showsSameness()) assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
     }
 
+    @Test
+    void oneWithOnlyADateIsComparedWithAnySeal() throws Exception {
+        String sent = withTime("2026-01-05+05:45").replace("AccptncDtTm", "IntrBkSttlmDt");
+        assertEquals("ACSC", sendUnasked("B01", sent));
+        assertEquals("ACSC", sendUnasked("B01", sent.replace("+05:45", "")));
+        assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
+    }
+
     private static String withTime(String time) {
         return pacs008("M", transaction(UUID.randomUUID(), "B01-2", "B02-2", "1"))
                 .replace("<ChrgBr>", tag("AccptncDtTm", time) + "<ChrgBr>");

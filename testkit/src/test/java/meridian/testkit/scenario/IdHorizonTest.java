@@ -244,14 +244,21 @@ class IdHorizonTest {
         assertEquals(List.of(Verdict.pending("id_expired"), Verdict.PAID), statuses);
     }
 
-    @Test
-    void aMessageWhoseUetrIsForgottenIsNeitherOfferedAgainNorRejected() {
+    /// A gateway that has not restarted still has its status in memory.
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMessageWhoseUetrIsForgottenIsNeitherOfferedAgainNorRejected(boolean restarts) {
         var systems = new BankSystems(consortium, consortium.newDice());
         SimGateway payee = consortium.bank(OfferTraffic.PAYEE).gateway();
         var offer = new Offer(bank.index(), idAged(Duration.ZERO));
         var statuses = new ArrayList<Verdict>();
         var shown = new ArrayList<Delivery.Offered>();
         for (int copy = 0; copy < 2; copy++) {
+            if (copy == 1 && restarts) {
+                writer.kill();
+                writer.start();
+                consortium.runFor(ofSeconds(5));
+            }
             systems.send(
                     writer,
                     offer,
@@ -274,7 +281,7 @@ class IdHorizonTest {
         }
 
         assertFalse(shown.isEmpty());
-        assertEquals(List.of(Verdict.PAID, Verdict.pending("id_expired")), statuses);
+        assertEquals(List.of(Verdict.PAID, restarts ? Verdict.pending("id_expired") : Verdict.PAID), statuses);
     }
 
     @Test

@@ -39,7 +39,7 @@ class RacingCopiesTest {
     void copiesThatAreStampedOnTwoDaysPayOnce(int first, int second) {
         post(first, 12, transaction("", "1.00"));
         post(second, -12, transaction("", "1.00"));
-        assertSettled(100, "ACSC", "RJCT");
+        assertSettled(100, "ACSC", "ACSC");
     }
 
     @ParameterizedTest
