@@ -81,7 +81,7 @@ public final class BenchOptions {
             description = "Unless --via sdk: this host sends every bank's load, and no other takes part.")
     boolean alone;
 
-    @Option(names = "--warmup", paramLabel = "S", description = "Seconds before measuring (default: 2 to 30, by rate).")
+    @Option(names = "--warmup", paramLabel = "S", description = "Seconds before measuring (default: 2 to 60, by rate).")
     @Nullable
     Double warmupSeconds;
 
@@ -242,7 +242,7 @@ public final class BenchOptions {
     /// Long enough for the JIT compilers of the nodes and of this process, which have more to do at a higher rate.
     double warmupSecondsAt(double meanRate) {
         if (warmupSeconds != null) return warmupSeconds;
-        if (via == Via.MESSAGES && meanRate + linesRate >= 500) return 30;
+        if (via == Via.MESSAGES && meanRate + linesRate >= 500) return 60;
         if (meanRate < 1000) return replay == null ? 2 : 0;
         return meanRate < 10_000 ? 6 : meanRate < 200_000 ? 15 : 20;
     }

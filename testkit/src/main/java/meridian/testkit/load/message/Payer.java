@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -55,6 +56,9 @@ final class Payer implements BankSystem {
     private final Set<Call> open = new HashSet<>();
     private final Queue<Call> again = new PriorityQueue<>(Comparator.comparingLong(call -> call.againNanos));
 
+    /// Past their limit, so they can only be rejected. They must not hold up those that can still be paid.
+    private final Queue<Call> stale = new ArrayDeque<>();
+
     // Where the payments end that have been seen to be due, and those that have been sent.
     private int due;
     private int sent;
@@ -93,19 +97,31 @@ final class Payer implements BankSystem {
                 else trace.set(sent, Fact.HELD, waited - trace.get(sent, Fact.PAYER_LATE));
             }
         }
-        isDone = sent == payments.end() && open.isEmpty() && again.isEmpty();
+        isDone = sent == payments.end() && open.isEmpty() && again.isEmpty() && stale.isEmpty();
     }
 
     private void resend(long now) {
         budget.fill(now, sent == payments.end());
-        for (Call call; (call = again.peek()) != null && call.againNanos <= now && budget.hasRoom(); ) {
-            Link link = call.link != null && call.link.isFree() ? call.link : route.current();
-            if (!link.isFree()) return;
-            again.remove();
-            if (hasEnded(call)) continue;
-            budget.spend(call.message.count());
-            send(call, link);
+        while (!again.isEmpty() && again.element().againNanos <= now) {
+            long ageNanos = now - scene.script().dueNanos(again.element().message.first());
+            if (ageNanos > Script.LIMIT_NANOS) stale.add(again.remove());
+            else if (!resendFirstOf(again)) return;
         }
+        while (!stale.isEmpty()) {
+            if (!resendFirstOf(stale)) return;
+        }
+    }
+
+    /// Says whether there was room for it.
+    private boolean resendFirstOf(Queue<Call> calls) {
+        Call call = calls.element();
+        Link link = call.link != null && call.link.isFree() ? call.link : route.current();
+        if (!budget.hasRoom() || !link.isFree()) return false;
+        calls.remove();
+        if (hasEnded(call)) return true;
+        budget.spend(call.message.count());
+        send(call, link);
+        return true;
     }
 
     private void send(Call call, Link link) {
