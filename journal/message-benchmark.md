@@ -1,0 +1,48 @@
+# The benchmark of payments by message
+
+`bench --via messages` used to send one message of 1.15 KB in bulks, to payees that accepted at once, and it timed only the payer. [The manual](../docs/benchmarks.md#payments-by-message) says what it does now. This note has the decisions, and the figures of 5.0.0 against which a new engine is judged.
+
+## Decisions
+
+| Question | Choice | Why not the other way |
+|---|---|---|
+| One process, or one on each gateway host | One on each, with clocks measured against the first | A lone process is a round trip away from most gateways, and has one limit of open files |
+| Pipelined calls | None | A call would wait for an earlier call's payee, which may think for 2 s |
+| Which time is taken off | The script's thought | The measured time would hide a generator that is late |
+| A file's status | Is allowed the longest thought in the file | Its one answer waits for every line. Each credit is still timed by itself |
+| A bank as payer and as payee | Two sets of waits, of which the worse counts | One set would halve the share of a side that is slow |
+| Early answers | Are confirmed by a node's list of transfers | The old benchmark resent a sample, which is more load on the gateways |
+| Schemas | `DialectsTest` reads them from `ISO20022_SCHEMAS` | They are not ours to ship. All eight passed; those of versions 02, 07, 12 and 13 were a public project's copies |
+
+It does not use IBANs or BICs, since those need a directory of 15 million rows.
+
+## The generator
+
+One run each of `testkit/drills/generator`, for 20 s over TLS, on a 32-core AMD EPYC virtual machine. The mock's own work is part of these waits.
+
+| Offered a second | Served | Cores | CPU for a payment | Median, worst bank's p99, ms | Late, p99 |
+|---|---|---|---|---|---|
+| 20,000 singles and 40,000 lines | 19,999 and 40,060 | 4.0 | 67 µs | 6, 18; lines 10, 29 | 7 ms |
+| 60,000 singles | 59,995 | 6.7 | 111 µs | 7, 38 | 15 ms, so it said that it was late |
+
+At 1,000 a second its four processes take one core together.
+
+## Release 5.0.0
+
+```sh
+sudo testkit/drills/sites reference --via messages --rate N --fault kill --checkout ../meridian-5.0.0
+```
+
+The cluster was f6ad1dec, on the same kind of machine, with its data on disk. No answer was wrong, and the generator was never late. Waits are in ms. *CPU* is the gateways' ms for a payment, in all and at the largest bank. *Stolen* is in cores. Resends include the warm-up.
+
+These runs had a warm-up of 30 s, and resent the oldest payment first.
+
+| Rate | Served | Median | Worst p99 | Longest | Timed out (payee in time) | Unfinished | Resends | CPU | All cores | Stolen |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 1,005 | 404 | 1,448 | 1,918 | 0 | 0 | 4,434 | 9.3, 6.6 | 22.0 | 4.9 |
+| 1,000 | 1,002 | 262 | 534 | 892 | 0 | 0 | 1,528 | 8.9, 6.6 | 23.1 | 0.4 |
+| 1,800 | 1,748 | 374 | 70,517 | 70,705 | 4,951 (0) | 0 | 27,559 | 6.1, 4.4 | 25.1 | 0.5 |
+| 2,500 | 1,628 | 1,631 | 73,138 | 73,954 | 27,196 (1,277) | 25,166 | 63,463 | 7.0, 4.6 | 26.0 | 1.5 |
+| 5,000 | 3,136 | 1,465 | 73,073 | 73,674 | 43,594 (3) | 68,910 | 138,754 | 4.0, 2.7 | 27.1 | 0.0 |
+
+**That order of resends was a mistake.** Cold gateways refuse with 429, and even at 1,000 a second 3,099 and 946 payments timed out in the warm-up. A measured payment that was refused then waited behind all of those, which is probably the 70 s at 1,800. Payments that are past their limit now go last, and the warm-up takes a minute.
