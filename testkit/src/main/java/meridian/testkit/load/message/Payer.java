@@ -103,7 +103,8 @@ final class Payer implements BankSystem {
     private void resend(long now) {
         budget.fill(now, sent == payments.end());
         while (!again.isEmpty() && again.element().againNanos <= now) {
-            long ageNanos = now - scene.script().dueNanos(again.element().message.first());
+            long ageNanos =
+                    now - scene.script().dueNanos(again.element().message.first());
             if (ageNanos > Script.LIMIT_NANOS) stale.add(again.remove());
             else if (!resendFirstOf(again)) return;
         }
