@@ -176,6 +176,15 @@ The notes on [bugs](bugs/README.md) have their own index.
 - [whole-index](whole-index.md): An index that is known to be whole.
 - [cost-of-5.0.0](cost-of-5.0.0.md): What the fixes of 5.0.0 cost.
 
+## The work on 6.0.0
+
+- [engine](engine.md): One engine for payments by message.
+- [queue](queue.md): A payment that may wait.
+- [quick-ci](quick-ci.md): A quick run before every merge, and stages side by side.
+- [steady-clock](steady-clock.md): A node's time does not follow a step of its clock.
+- [two-refs-at-the-switch](two-refs-at-the-switch.md): One payment can have two refs at the switch to version 4.
+- [window](window.md): The ledger credits a payment once.
+
 ## Earlier figures
 
 - [earlier-gateway-and-fault-figures](earlier-gateway-and-fault-figures.md): Earlier figures of gateways and fault runs.

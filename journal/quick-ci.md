@@ -39,7 +39,7 @@ The simulator's network now fails a test whose rule never touched a message. Tha
 
 - Most used `drop` or `alter` only to look at messages. They now use `watch`.
 - Three made a rule that a parameter had switched off. They now make it only where it applies.
-- Four are precautions against a message that need not come, and say so with `mayMiss`.
+- Five are precautions against a message that need not come, and say so with `mayMiss`.
 - Six did not test what they said. `BelowARestartTest` never showed the gateway another bank's proof, since nodes refuse that question and only replies were replaced. In `PostTest` one of the two lying relays carried no letter. In `StateTransferTest` the blocks were replayed before any manifest could be lost. In `EarlyAnswersTest`, `UnknownFateTest` and `AuditedBlocksTest` the story went on before the withheld message was sent. All six pass now that their faults strike.
 
 The first quick run also found two bugs of the product: [an interrupted reader](bugs/interrupted-by-a-freed-filter.md) and [an uncounted connection](bugs/first-connection-not-counted.md).

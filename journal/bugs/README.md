@@ -553,3 +553,34 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [withheld-votes-start-a-storm](withheld-votes-start-a-storm.md): A liar that sent only some of its votes started a storm of view changes.
 - [work-runs-out-of-time-together](work-runs-out-of-time-together.md): Many banks' files, arrays or reports all ran out of time together.
 - [young-ledger-replays-everything](young-ledger-replays-everything.md): A large young ledger restarted from its genesis.
+
+## Found in 5.0.0, and in the fixes of 6.0.0
+
+- [clock-step-ends-messages](clock-step-ends-messages.md): A step of ledger time deleted waiting messages.
+- [clock-step](clock-step.md): Three seconds of fast clocks stopped payments by message for as long as the jump.
+- [copies-that-look-new](copies-that-look-new.md): Two kinds of copy of what 4.0.0 paid were paid again.
+- [corrected-statement-keeps-its-id](corrected-statement-keeps-its-id.md): A statement with another date kept its ids.
+- [credit-forgotten-at-a-restart](credit-forgotten-at-a-restart.md): A restart made the payee's gateway forget credits for good.
+- [cut-stream-looks-whole](cut-stream-looks-whole.md): A streamed answer that was cut off could look whole.
+- [due-later](due-later.md): A payment that was due later could never pay.
+- [faults-that-destroyed-sound-files](faults-that-destroyed-sound-files.md): A fault of a gateway's disk destroyed what was sound.
+- [first-connection-not-counted](first-connection-not-counted.md): A server did not count a connection that came as it started.
+- [gateway-forgets-a-vote](gateway-forgets-a-vote.md): A gateway that alone had seen a false vote forgot it at a restart.
+- [guessed-sandbox](guessed-sandbox.md): A gateway guessed that it was in a sandbox, and took a tmpfs for a disk.
+- [indexes-hold-their-filters](indexes-hold-their-filters.md): A gateway's memory grew with its indexes of credits and holds.
+- [interrupted-by-a-freed-filter](interrupted-by-a-freed-filter.md): A reader was left interrupted when its filter was freed.
+- [locked-bucket-takes-no-upload](locked-bucket-takes-no-upload.md): A bucket with Object Lock refused every upload.
+- [misquoted-type](misquoted-type.md): A return was paid though it misquoted its payment's type.
+- [outcome-before-its-message](outcome-before-its-message.md): The inbox gave outcomes of what the bank had not seen.
+- [own-floor-looks-fresh](own-floor-looks-fresh.md): An `own_floor` read looked fresh, and was not.
+- [participant-gets-opening-balances](participant-gets-opening-balances.md): A participant was given every bank's opening balances.
+- [resends-take-answers-back](resends-take-answers-back.md): Resending a large bulk turned final answers back into `PDNG`.
+- [respelled-resend](respelled-resend.md): A paid payment's resend was rejected when a library respelled a time.
+- [restarts-lock-the-token](restarts-lock-the-token.md): Restarts with a stale PIN could lock a hardware token.
+- [short-index-ends-the-process](short-index-ends-the-process.md): A directory index that was cut short ended the gateway.
+- [skipped-version-hides-the-switch](skipped-version-hides-the-switch.md): `verify` cannot see the switch on a ledger that skipped a version.
+- [status-denies-what-settled](status-denies-what-settled.md): A pacs.028 said `not_settled` of what had settled.
+- [submit-ends-in-an-overload](submit-ends-in-an-overload.md): `submit` of a pacs.008 gave up in an overload.
+- [unclear-consent](unclear-consent.md): A payment was made without a clear yes, and rejections were lost.
+- [voided-batch-ordered-again](voided-batch-ordered-again.md): A voided batch could be ordered again, after its payee had accepted a rival.
+- [weak-tls-was-served](weak-tls-was-served.md): The HTTP server took weak TLS, and refused ChaCha20.
