@@ -35,9 +35,11 @@ and *equal* with only a `TxId`. A payment with neither name stays a transfer of 
 
 **The window** lists each applied, unlinked transfer that has a long seal, whether or not its payee was asked.
 
-- It has one entry for each payee, id and payer. With one for a payee and id, a cent would hide the true credit.
+- It has one entry for each payee, id and payer, which is that payer's first. With one for a payee and id, a cent would hide the true credit.
 - Its clock is running time. A block adds its step of ledger time, but at most 500 ms, so that an outage ages nothing. It adds
   at least a little, so that the window still drains while ledger time is ahead and stands still.
+- No leader can hurry that clock. A member withholds its vote while the window's clock would be over 1 s ahead of what the member's own stopwatch allows.
+  What the stopwatch has gained beyond that second is not saved up.
 - Entries go at an age of 10 s, a whole block's at a time. The `floor` is the height of the last block that went, and begins
   at the switch.
 - Each payer has a quota of entries. Nothing is dropped early to make room. Over its quota, a transfer that was not accepted
@@ -54,17 +56,22 @@ and *equal* with only a `TxId`. A payment with neither name stays a transfer of 
 **The payer** avoids the last two. It takes a verdict for silence if that has another `branch`, or a `seen` below the height that
 the payer had proved 2 s before. It then repeats the offer, and the payee signs anew. A new writer does the same for a transfer that
 its opening has made void. The writer counts its bank's sealed transfers above the proven `floor`, those not yet ordered too, and
-waits at its quota.
+waits at its quota. A new writer takes that count from a proof after its opening. One that has run for under 2 s goes by the first height that it proved.
 
 **The switch.** An acceptance of version 4 can still be paid after the switch, unchecked. Each rests on a reservation at or below the first
 height of version 5, because its gateway waits for the feed to reach that reservation, and the feed then shows the switch. So a
-gateway of an upgraded ledger looks the payment's first reservation up in its own index of ids, once that has passed this height. As a
-rule there is none, and it accepts at once. Otherwise it waits until the holder's acceptance has lapsed, as it does today. It never
+gateway of an upgraded ledger looks the payment's reservations up in its own index of ids, once that has passed this height. As a
+rule there is none, and it accepts at once. Otherwise it reads the row to its end, and waits for each holder that would hold it back today. It never
 writes a reservation again.
+
+An acceptance of version 3 rests on a lease in a writer's memory, and a ledger can skip version 4. So a gateway also accepts nothing until its feed is 10 s past
+the end of version 3. The switch closes every bank's chain, as the earlier ones did, which also shuts out a gateway that would still reserve.
 
 **A ceremony.** Under version 4 a batch from a voided block can be ordered again, until its bank's next opening applies. Under version 5 the restart's
 block closes every bank's chain, and an opening names the number of restarts. Closing alone is not enough, since a voided opening names the last one that was kept, and so
-would apply again.
+would apply again. A payer drops every verdict at a ceremony, since an acceptance of version 4 names no branch.
+
+A ceremony that voids the switch runs under version 4, and has [that version's bug](bugs/voided-reservation.md). The next switch ends it, by closing the chains.
 
 ## What cannot be promised
 
@@ -73,6 +80,9 @@ would apply again.
    100 ms. Listing every plain transfer would more than double the cost of executing one, by a guess. The gateway is to raise an
    alert when its feed shows both.
 2. A signed transfer that is ordered more than about 7 s of running time after its verdict can be rejected before a longer deadline.
+3. The ledger cannot check a verdict. A payer that lies about `seen` or `match`, or uses the old kind of transfer, has paid unasked with its own money. If its transfer is linked or over its
+   quota, it is not listed, and an honest rival pays too. The payee's system may have accepted both, so the alert of the first point must count seals that say *accepted*.
+4. If one amount is under half of the other, both can be credited, as today. Only a bank's first use of an id counts as a copy, also as today.
 
 ## What the model changed
 
@@ -84,14 +94,32 @@ would apply again.
 | A block adds its step of ledger time, and no more | Ledger time stands still when it is ahead. Every payer would then reach its quota, and stay there | A block always adds some time |
 | The payer counts its entries in the window | Its own unasked transfers that are signed and not yet ordered take the room first | The writer counts those too |
 
-The least step is still to be measured. Blocks can be 4 ms apart, so a step of 1 ms lets no honest or lying leader age the window faster than real
+The least step is still to be measured. Blocks can be 4 ms apart, so with a step of 1 ms no honest leader ages the window faster than real
 time. But it would hold each payer to a quarter of its usual rate or less while ledger time stands still.
+
+## An attempt to break it
+
+A model-run review read the model beside the code of reservations and of the switch. Each hole below is now a weakening or a scene.
+
+| Hole | The run | Now |
+|---|---|---|
+| A leader can empty the window (`rush`) | No rule bounds a block's time from below. After an outage a lying leader makes the time up in 20 blocks of 500 ms, which take 80 ms. Every transfer that is under way is then rejected for good | Members hold the window's clock to their stopwatches. The model has only the effect, so this voting rule needs a model of its own for fast and slow stopwatches |
+| Only the first reservation was looked up (`holder`) | The first has lapsed and the second has not. The model read the whole row, and the rule did not | The whole row |
+| A switch from version 3 (`lease`) | No reservation is on the ledger, and a short seal is not listed | The wait of 10 s |
+| The model let every ceremony end the acceptances of version 4 (`unclosed`, `kept`) | One that runs under version 4 closes no chain. The voided transfer pays after the next switch, beside a rival. So does an acceptance that a payer has kept | The switch closes the chains, and the payer drops its verdicts. Before that switch the second credit remains, and the product has it today |
+| The model listed every use of an id, and the rule only one for each payer | A bank pays a cent and then the whole amount under one id | The model follows the rule. Today's gateways ignore the second use too |
+| The model waited for a reservation of any amount | A gateway passes one of under half, whose holder can then pay after the larger | The model passes it too |
+
+These held in the model: two ceremonies, of which the second may void the first or the switch, a fourth bank, and uneven amounts across the switch.
+
+These were only argued. A release follows the use of the holder's id, so a kept prefix never has it alone. An index that lags is the weakening `early`. One with a horizon
+keeps an id for far longer than an acceptance lasts. An early certificate is as final as any, so `seen` may rest on it. Of a payer's two gateways only the writer signs.
 
 ## The model
 
-It has twelve scenes, with up to 470,000 states each. Each scene must reach what it is for, such as a declined rival or an old acceptance
-that pays after the switch. Each of 27 weakenings must break the very promise that it names.
+It has fifteen scenes, with up to 470,000 states each. Each scene must reach what it is for, such as a declined rival or an old acceptance
+that pays after the switch. Each of 32 weakenings must break the very promise that it names.
 
 The payee's gateways have no state in it: a verdict may rest on any earlier height. That covers any number of gateways, takeovers and
 restores, and it made the search small enough to add plain transfers, payments with only a `TxId`, and the payer's duties. The model has one
-id, at most seven blocks and one ceremony. It has no bytes, no releases of reservations and no horizon.
+id, at most seven blocks and two ceremonies. It has no bytes, no releases of reservations and no horizon.

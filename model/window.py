@@ -5,7 +5,8 @@ Banks A and B offer a payment under that id, and any bank may pay unasked. The p
 keep nothing but what the ledger gives them, so each verdict may rest on any earlier height. That covers lag, takeovers
 and restores. A verdict may arrive at any later time, and a signed transfer may be ordered at any later time or never.
 A payer that is cut off is one that has signed earlier. A block is one tick of the window's clock. A restart ceremony
-keeps any prefix of the blocks, may void the switch to version 5, and uses the voided heights again.
+keeps any prefix of the blocks, may void the switch to version 5, and uses the voided heights again. A transfer from
+before it can be ordered again, unless a block that is kept has closed its bank's chain.
 
 Exits with 0 if the rules hold, and each weakening breaks them.
 """
@@ -15,7 +16,7 @@ from typing import NamedTuple
 
 from search import Broken, Finding, Sight, Weakening, check, explore, put
 
-A, B, C = 0, 1, 2
+A, B, C, D = 0, 1, 2, 3
 FRESH = 1  # A payer signs no verdict whose feed was more ticks behind.
 PROMPT = 1  # A transfer that is ordered within so many ticks must not be declined for its age.
 WINDOW = FRESH + PROMPT + 1
@@ -51,16 +52,19 @@ class Scene(NamedTuple):
     most_unasked: int = 0
     own_others: int = 0  # sealed transfers that A signs beside its offer
     bad_time: bool = False  # Ledger time may leap after an outage, or stand still because it is ahead.
-    ceremony: bool = False
+    ceremonies: int = 0
+    has_leases: bool = False  # It switches from version 3, whose reservations are only in a writer's memory.
     is_careless: bool = False  # A payer may skip its duties, which may cost it the payment but nothing else.
 
 
 RACED, LATE, BOTH_PAID = "a rival is declined", "a late transfer is declined", "both are paid"
 GIVEN_UP, WAITED, OLD_PAID = "a plain copy is missed", "a payer waits at its quota", "an old acceptance pays after the switch"
+UNEVEN, REPEATED = "an old acceptance pays after a far larger one", "a bank's second use of the id is missed"
+VOIDED_TWICE = "under version 4, a voided payment is credited beside its rival"
 COPIES = (Unasked(C, 1), Unasked(C, 10), Unasked(C, OTHER))
 
 SCENES = {
-    "copies": Scene(6, frozenset({RACED, LATE}), unasked=COPIES, most_unasked=2),
+    "copies": Scene(6, frozenset({RACED, LATE, REPEATED}), unasked=(*COPIES, Unasked(D, 10)), most_unasked=2),
     "careless": Scene(5, frozenset({RACED, LATE}), own_others=2, is_careless=True),
     "cent": Scene(5, frozenset({RACED, BOTH_PAID}), amounts=(10, 4)),
     "plain": Scene(5, frozenset({GIVEN_UP}), unasked=(Unasked(C, 10, False), Unasked(C, 7, False)), most_unasked=1),
@@ -68,10 +72,13 @@ SCENES = {
     "txids": Scene(5, frozenset({BOTH_PAID}), has_uetr=False, unasked=(Unasked(C, 7),), most_unasked=1),
     "time": Scene(6, frozenset({RACED, LATE}), unasked=COPIES[2:], most_unasked=1, bad_time=True),
     "flood": Scene(5, frozenset({RACED, WAITED}), unasked=COPIES[2:], most_unasked=3, own_others=2),
-    "ceremony": Scene(5, frozenset({RACED, LATE}), ceremony=True),
+    "ceremony": Scene(5, frozenset({RACED, LATE}), ceremonies=2),
     "switch": Scene(7, frozenset({RACED, OLD_PAID}), switch=NEVER),
     "switch-txid": Scene(6, frozenset({RACED, OLD_PAID}), amounts=(10, 10), has_uetr=False, switch=NEVER),
-    "switch-ceremony": Scene(5, frozenset({RACED, OLD_PAID}), switch=NEVER, ceremony=True),
+    "switch-cent": Scene(5, frozenset({RACED, UNEVEN}), amounts=(10, 4), switch=NEVER),
+    "switch-leases": Scene(6, frozenset({RACED, OLD_PAID}), amounts=(10, 10), switch=NEVER, has_leases=True),
+    "switch-ceremony": Scene(5, frozenset({RACED, OLD_PAID, VOIDED_TWICE}), switch=NEVER, ceremonies=1),
+    "switch-ceremonies": Scene(4, frozenset({RACED, OLD_PAID, VOIDED_TWICE}), switch=NEVER, ceremonies=2),
 }
 
 WEAKENINGS = {
@@ -85,12 +92,14 @@ WEAKENINGS = {
     "asked": Weakening("copies", "it lists only accepted credits", SEALED_MISSED),
     "leap": Weakening("time", "entries age by all of an outage", TOO_OLD),
     "still": Weakening("time", "they do not age while ledger time stands still", CLOGGED),
+    "rush": Weakening("time", "a leader may make up for lost ledger time in quick blocks", TOO_OLD),
     "count": Weakening("flood", "the window is the last so many entries", TOO_OLD),
     "quota": Weakening("flood", "banks have no quota", UNBOUNDED),
     "pool": Weakening("flood", "banks share one quota", NO_ROOM),
     "unlisted": Weakening("careless", "an accepted transfer over its quota pays, and is not listed", TWICE),
     "branch": Weakening("ceremony", "a height counts whatever its branch", TWICE),
-    "open": Weakening("switch-ceremony", "a transfer from before a ceremony can be ordered after it", TWICE),
+    "open": Weakening("switch-ceremony", "a ceremony under version 5 closes no chain", TWICE),
+    "unclosed": Weakening("switch-ceremony", "the switch closes no chain", TWICE),
     # The payee
     "head": Weakening("cent", "a verdict names the newest height, and not the one that was read", TWICE),
     "gap": Weakening("cent", "a restored gateway reads on from the present", TWICE),
@@ -98,10 +107,13 @@ WEAKENINGS = {
     "unsealed": Weakening("plain", "a gateway counts only sealed credits", PLAIN_MISSED),
     "reserved": Weakening("switch", "it ignores the reservations of version 4", TWICE),
     "early": Weakening("switch", "it ignores those in the first block of version 5", TWICE),
+    "holder": Weakening("switch", "it looks only at the first of them", TWICE),
+    "lease": Weakening("switch-leases", "it does not wait for the leases of version 3 to end", TWICE),
     "version": Weakening("switch", "it takes the version from elsewhere than its feed", TWICE),
     # The payer
     "stale": Weakening("time", "a payer signs a verdict of any age", TOO_OLD),
     "foreign": Weakening("ceremony", "it signs a verdict of another branch", TOO_OLD),
+    "kept": Weakening("switch-ceremony", "it keeps an acceptance of version 4 over a ceremony", TWICE),
     "resign": Weakening("time", "a new writer signs a lost transfer again, with its old verdict", TOO_OLD),
     "hasty": Weakening("flood", "a payer does not wait at its quota", NO_ROOM),
     "unordered": Weakening("flood", "it counts only what has been ordered", NO_ROOM),
@@ -116,6 +128,8 @@ class Credit(NamedTuple):
     was_accepted: bool
     is_listed: bool
     must_be_seen: bool  # It is sealed, and its payer had room in the window.
+    is_repeat: bool  # Its payer has used the id before, which takes a bank that signs without a gateway.
+    was_voided: bool
 
 
 class Reservation(NamedTuple):
@@ -131,6 +145,8 @@ class Acceptance(NamedTuple):
     branch: int = 0
     signed: int = NEVER  # the height at which the payer signed its transfer
     signed_on: int = 0  # and the branch
+    is_voided: bool = False  # It is of version 4, and its transfer is from before a ceremony.
+    closed: int = NEVER  # the height at which the chain of such a transfer was closed
 
 
 class State(NamedTuple):
@@ -139,6 +155,7 @@ class State(NamedTuple):
     branch: int = 0
     leap: int = NEVER  # the first block after an outage
     still: int = NEVER  # the block from which ledger time stands still
+    rush: int = NEVER  # the block after which none takes any real time
     log: tuple[Credit, ...] = ()
     row: tuple[Reservation, ...] = ()
     held: tuple[Acceptance | None, ...] = (None, None)  # An id pays once, so each payer needs only one.
@@ -152,11 +169,13 @@ class Rules(NamedTuple):
     scene: Scene
     weak: str
 
-    def is_copy(self, credit: Credit, payer: int) -> bool:
-        """What the manual calls the same payment. No weakening changes it."""
+    def covers(self, other: int, payer: int) -> bool:
+        """What the manual calls the same payment, if it is sealed. No weakening changes it."""
         amount = self.scene.amounts[payer]
-        is_half = self.scene.has_uetr and credit.is_sealed and credit.amount >= amount - amount // 2
-        return credit.amount == amount or is_half
+        return other >= amount - amount // 2 if self.scene.has_uetr else other == amount
+
+    def is_copy(self, credit: Credit, payer: int) -> bool:
+        return self.covers(credit.amount, payer) if credit.is_sealed else credit.amount == self.scene.amounts[payer]
 
     # The ledger
 
@@ -177,13 +196,16 @@ class Rules(NamedTuple):
         taken = sum(each.payer == payer or self.weak == "pool" for each in self.window(s)[0])
         return taken < QUOTA or self.weak in ("quota", "count")
 
-    def credit(self, s: State, paid: Unasked, was_accepted: bool) -> State:
-        must_be_seen = paid.is_sealed and s.height > s.switch and self.has_room(s, paid.payer)
-        is_listed = must_be_seen and (was_accepted or self.weak != "asked")
-        if self.weak == "first" and paid.amount != OTHER:
-            is_listed &= all(each.amount == OTHER for each in self.window(s)[0])
+    def credit(self, s: State, paid: Unasked, was_accepted: bool, was_voided: bool = False) -> State:
+        def has_its_key(each: Credit) -> bool:
+            return OTHER not in (each.amount, paid.amount) and (each.payer == paid.payer or self.weak == "first")
+
+        fits = paid.is_sealed and s.height > s.switch and self.has_room(s, paid.payer)
+        is_listed = fits and (was_accepted or self.weak != "asked") and not any(map(has_its_key, self.window(s)[0]))
+        is_repeat = any(has_its_key(each) and each.payer == paid.payer for each in s.log)
+        new = Credit(s.height, *paid, was_accepted, is_listed, fits, is_repeat, was_voided)
         # No later step depends on the order within a block.
-        return s._replace(log=tuple(sorted((*s.log, Credit(s.height, *paid, was_accepted, is_listed, must_be_seen)))))
+        return s._replace(log=tuple(sorted((*s.log, new))))
 
     def matches(self, entry: Credit, payer: int) -> bool:
         amount = self.scene.amounts[payer]
@@ -205,10 +227,10 @@ class Rules(NamedTuple):
         """A decline uses the id up, and then that payer does nothing more. So it needs no state of its own."""
         copies = [each for each in s.log if self.is_copy(each, payer)]
         is_old = terms.seen == NEVER
-        if s.height > terms.until or (not is_old and s.height <= s.switch):
+        if s.height > terms.until or terms.closed != NEVER or (not is_old and s.height <= s.switch):
             return
         why = "" if is_old else self.decline(s, payer, terms)
-        is_prompt = terms.signed_on == s.branch and s.height - terms.signed <= PROMPT
+        is_prompt = terms.signed_on == s.branch and min(s.height, s.rush) - terms.signed <= PROMPT
         if why == "already_credited":
             yield Sight(RACED) if copies else Broken(BLOCKED)
         elif why == "acceptance_too_old":
@@ -217,19 +239,27 @@ class Rules(NamedTuple):
             if not self.scene.is_careless:
                 yield Broken(NO_ROOM)
         else:
-            yield from self.judge_payment(s, terms, copies)
-            paid = self.credit(s, Unasked(payer, self.scene.amounts[payer]), True)
+            yield from self.judge_payment(s, payer, terms, copies)
+            has_long_seal = not (is_old and self.scene.has_leases)
+            paid = self.credit(s, Unasked(payer, self.scene.amounts[payer], has_long_seal), True, terms.is_voided)
             yield paid._replace(held=put(s.held, payer, None))
 
-    def judge_payment(self, s: State, terms: Acceptance, copies: list[Credit]) -> Iterator[Step]:
-        if any(each.was_accepted for each in copies):
-            yield Broken(TWICE)
+    def judge_payment(self, s: State, payer: int, terms: Acceptance, copies: list[Credit]) -> Iterator[Step]:
+        is_old = terms.seen == NEVER
         if any(each.was_accepted for each in s.log):
             yield Sight(BOTH_PAID)
-        if terms.seen == NEVER and s.height > s.switch:
+        if is_old and s.height > s.switch:
             yield Sight(OLD_PAID)
         for each in copies:
-            if each.must_be_seen:
+            if each.was_accepted:
+                is_voided = (terms.is_voided and s.height <= s.switch) or (each.was_voided and each.height <= s.switch)
+                if is_old and not self.covers(self.scene.amounts[payer], each.payer):
+                    yield Sight(UNEVEN)
+                else:
+                    yield Sight(VOIDED_TWICE) if is_old and is_voided else Broken(TWICE)
+            elif each.is_repeat:
+                yield Sight(REPEATED)
+            elif each.must_be_seen:
                 yield Broken(SEALED_MISSED)
             elif not self.scene.is_careless:
                 yield Broken(PLAIN_MISSED) if each.height < terms.signed - FRESH else Sight(GIVEN_UP)
@@ -238,7 +268,7 @@ class Rules(NamedTuple):
 
     def has_read_a_copy(self, s: State, payer: int, read: int) -> bool:
         known = [each for each in s.log if each.height <= read and (each.is_sealed or self.weak != "unsealed")]
-        return any(self.is_copy(each, payer) for each in known) and self.weak != "gap"
+        return any(self.is_copy(each, payer) and not each.is_repeat for each in known) and self.weak != "gap"
 
     def answer(self, s: State, payer: int, read: int) -> Iterator[Step]:
         """What a gateway may do that has every credit through this height."""
@@ -246,14 +276,20 @@ class Rules(NamedTuple):
             return s._replace(held=put(s.held, payer, terms))
 
         def have_lapsed(row: tuple[Reservation, ...]) -> bool:
-            return all(each.payer == payer or each.until <= read for each in row)
+            rivals = [each for each in row if each.payer != payer and self.covers(self.scene.amounts[each.payer], payer)]
+            return all(each.until <= read for each in rivals)
 
         if self.has_read_a_copy(s, payer, read):
             return
         knows_of_switch = s.switch == 0 or read > s.switch
         # An old acceptance needs a feed that has come up to its reservation, so none rests on a later block.
         last = s.switch + (0 if self.weak == "early" else 1)
-        if knows_of_switch and (self.weak == "reserved" or have_lapsed(tuple(r for r in s.row if r.height <= last))):
+        if self.scene.has_leases:
+            is_free = read >= last + RESERVED or self.weak == "lease"
+        else:
+            row = tuple(each for each in s.row if each.height <= last)
+            is_free = self.weak == "reserved" or have_lapsed(row[:1] if self.weak == "holder" else row)
+        if knows_of_switch and is_free:
             yield accepts(Acceptance(seen=s.height - 1 if self.weak == "head" else read, branch=s.branch))
         if knows_of_switch and self.weak != "version":
             return
@@ -312,20 +348,34 @@ class Rules(NamedTuple):
         if self.scene.bad_time and s.leap == s.still == NEVER:
             yield after._replace(leap=after.height)
             yield after._replace(still=s.height)
+        if self.weak == "rush" and s.rush == NEVER and s.leap < s.height:
+            yield after._replace(rush=s.height)
         if s.switch == NEVER:
-            yield after._replace(switch=s.height)
+            yield self.close_chains(after._replace(switch=s.height), s.height, "unclosed")
+
+    def close_chains(self, s: State, height: int, unless: str) -> State:
+        """A payer that runs signs its transfer again on a new chain, so only a voided one is gone."""
+        def close(terms: Acceptance | None) -> Acceptance | None:
+            return terms._replace(closed=min(terms.closed, height)) if terms and terms.is_voided else terms
+
+        return s if self.weak == unless else s._replace(held=tuple(map(close, s.held)))
 
     def restart(self, s: State, kept: int) -> State:
         def survives(terms: Acceptance | None) -> Acceptance | None:
-            if terms is None or (terms.seen == NEVER and self.weak != "open"):
+            if terms is None:
                 return None
+            if terms.seen == NEVER and terms.signed == NEVER:
+                return terms if self.weak == "kept" else None
+            if terms.seen == NEVER:
+                return terms._replace(is_voided=True, closed=terms.closed if terms.closed <= kept else NEVER)
             is_relabelled = self.weak == "rewind" and terms.signed == NEVER
             return terms._replace(branch=s.branch + 1) if is_relabelled else terms
 
-        return s._replace(
+        after = s._replace(
             height=kept + 1, branch=s.branch + 1, switch=s.switch if s.switch <= kept else NEVER,
             log=tuple(each for each in s.log if each.height <= kept),
             row=tuple(each for each in s.row if each.height <= kept), held=tuple(map(survives, s.held)))
+        return after if after.switch == NEVER else self.close_chains(after, after.height, "open")
 
     def steps(self, s: State) -> Iterator[Step]:
         entries = self.window(s)[0]
@@ -335,9 +385,9 @@ class Rules(NamedTuple):
             yield Broken(CLOGGED)
         if s.height < self.scene.end:
             yield from self.next_blocks(s)
-        if self.scene.ceremony and s.branch == 0:
+        if s.branch < self.scene.ceremonies:
             yield from (self.restart(s, kept) for kept in range(s.height))
-        if sum(each.payer == C for each in s.log) < self.scene.most_unasked:
+        if sum(each.payer in (C, D) for each in s.log) < self.scene.most_unasked:
             yield from (self.credit(s, paid, False) for paid in self.scene.unasked)
         yield from self.pay_others(s)
         for payer in (A, B):
