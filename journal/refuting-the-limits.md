@@ -86,3 +86,21 @@ It read the arguments that came after the second, and built nothing either.
 | [A flood drives out a newcomer](bugs/flood-drives-out-a-newcomer.md) | Not refuted. Favouring an address that has shown a token fails, since the flood shares it |
 | A reservation keeps the true offer out until its deadline | Not refuted. The bank that holds it may still pay, and only that bank can cancel its id |
 | A restarted member falls behind above 1,000,000 transfers a second | **A choice.** The bound on what peers send is ours, and banks could be slowed instead |
+
+## A fourth review
+
+It read the arguments for the open bugs in which an answer is wrong or the ledger waits, and for the newest limits. It ran one test, for the first row.
+
+| Claim | Outcome |
+|---|---|
+| A payee accepts no rival of a voided payment before its deadline | **Refuted, for the worse.** Under version 4 it does, and [is credited twice](bugs/voided-reservation.md) |
+| [A participant's fast clock](bugs/fast-clock-vouches.md#a-second-attempt) has no cure without new rules | **Refuted.** A second signed file would do |
+| [`verify` and a skipped version](bugs/skipped-version-hides-the-switch.md#a-second-attempt) | Not refuted with the genesis alone. The ledger's epochs could show the switch |
+| [A pair in a flood](bugs/flood-hides-a-pair.md#a-second-attempt), [a transfer across a fork](bugs/transfer-across-a-fork.md#a-second-attempt) and [a read after a start](bugs/own-floor-looks-fresh.md#a-second-attempt) | Not refuted |
+| [An outage inside a swap](bugs/outage-inside-a-swap.md) | Not refuted. Letting both groups serve after a timeout fails, since a partition can outlast any timeout. A leaver that gives its key to the newcomer makes the two committees one, but the member that must go has usually crashed |
+| [No view opens after two branches](bugs/two-branches-no-view.md) | Not refuted. Leaving the proved cheat out of the count leaves 2f members, which is no quorum |
+| [A member without its volume](bugs/stale-key-request.md) | Not refuted if both folders are gone. Between two file systems it is a choice, as the third review says. A fixed delay before a wiped member asks for a key would only move the window |
+| [An order for another size waits](bugs/resize-stops-the-ledger.md) | A choice, and the right one. Going ahead with too few sound nodes lets one liar stop the ledger |
+| [A pause or late votes end a view](bugs/views-end-with-no-fault.md) | Not refuted. Letting the next leader propose beside the paused one is a view change under another name. Heartbeats from a second process would tell a paused process from a dark site, but not a paused machine, and a liar could send them |
+| [A liar's wait where blocks are slow](bugs/liar-congests-for-long.md) | Not refuted. A lower factor than four to eight would move the distance at which 1 s is passed. A liar can always take as long as the slowest honest leader is allowed, and its view change comes on top |
+| The slow blackout, slow members that look like an overload, the bank that took 11.2 s, and catching up above 1,000,000 transfers a second | There is no argument to refute. They are faults of speed or of unknown cause, and only measuring can cure them |

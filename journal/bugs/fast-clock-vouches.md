@@ -22,3 +22,15 @@ asking about every participant makes `--void-lost-blocks` a habit. A reference t
 **Cost.** A participant whose clock is over a minute ahead must correct it and report again.
 
 **Tests.** `StaleReportsTest`. One case of `RestartSignaturesTest` is expected to fail.
+
+## A second attempt
+
+**The claim that a cure needs a new version of the rules does not stand.** `Doubt` decides only what a command asks its operator, so two releases need not agree on it. And the proof need not be a new field.
+
+| Design | What an earlier release makes of it |
+|---|---|
+| The participant signs a second small file, which names its own report and the voters' reports by their hashes. `plan` and `sign` count a bank with no vote only if they have that file and it names every voter's report of the plan | It never opens that file, and goes by the dates as before |
+| The report carries the hash of the voters' reports as an offer of a node that does not exist | `Report.Signed.verified` already drops such an offer. The proof then travels inside the plan, but it abuses a field |
+
+With either, one upgraded signer that asks is enough to make the doubt known. The cost is the same as that of the full cure: a participant needs the voters' reports before it reports, and one that still uses the earlier
+commands is always asked about. Neither was built, since it changes the steps of the ceremony for every participant. The first is the one to build.

@@ -93,3 +93,10 @@ delay service, it files what it had not judged. What had agreed with a result is
 A gateway [keeps such a log too](gateway-forgets-a-vote.md). Beyond 4,096 statements a second from a member, the rest are only in memory.
 
 **Tests.** `SoleWitnessTest` and `LimitsOfProofsTest.andOneThatFollowsAtOnce`, which all fail without it.
+
+## A second attempt
+
+The bound on traffic stands. Limiting a signer to the views that a quorum has opened would bound its positions, but a witness that lags does not know those views, and the pair at an invented view would still go unproved.
+
+That a missed pair is worthless rests on a premise which no test checks. `Examiner` drops a stray that has waited for ten times its patience, and an exemption comes only with the honest votes. So a statement that is sent
+that long ahead of them is dropped first. It is seen again if it travels in a certificate or an opening. By reading, no run was found in which it counts and does not travel, but that was not shown either.

@@ -19,3 +19,8 @@ finds nothing is made again at a height that a quorum confirms, and so is the AP
 still needed by a gateway that goes back to 5.0.0.
 
 **Test.** `OwnFloorTest.norDoesOneThatStartsOnANewDiskInTheOutage` and `aGatewayThatIsCutOffCallsNoIdUnusedThatTheOtherHasPaid` failed before.
+
+## A second attempt
+
+The limit at a start stands. The gateway could ask its twin for a floor, but the twin may be down or have started too. It could ask fewer nodes than a quorum, but the only honest holders of its last answer may be the others.
+Storing each floor at a fixed node before answering would let that node serve it, and make every read depend on that node. A counter in a hardware token would tell an old folder from a new one, but few gateways have one.

@@ -20,3 +20,10 @@ no field of a commit, a committee, a batch or a summary of results is new in ver
 **What holds.** The caveat is true: it says that only 144 bits were compared. A proof with the payee's verdict is refused, and so is this one on every ledger that skipped nothing.
 
 **Test.** `RefsTest.norOnALedgerThatHasSkippedAVersion` is expected to fail.
+
+## A second attempt
+
+The argument stands for a verifier that has only the genesis and the file. The one mark that version 4 leaves in a batch is in an opening's nonce, and a receipt of any later batch does not open that.
+
+It does not stand for a verifier that brings the ledger's epochs. That file is the verifier's own, so the cheat cannot leave anything out of it. It could carry a proof of the switch's height, as the gateways fetch one, and
+`ShortSeals` would then not have to count. That needs a new form of the file and no new rules. It was not built, because it leaves the case of the test as it is.

@@ -37,3 +37,8 @@ peers' history, and it must vote in the run that has no liar. It is a [limit](..
 to stay flat. An independent check noted that a pruning node need keep them only from the lowest height that a seated member has signed, which is mostly seconds.
 But that needs more than a store of its own. A node that has itself taken a state never saw those hashes, and a standby that gets a seat may stand at any height, so the hashes need
 a transfer and a repair as blocks have. Wherever that failed, the member would have to wait, and a ledger with no liar would stop.
+
+## A second attempt
+
+The argument stands. Peers could keep, for each seated member, one path of hashes to the last height that they heard it sign, and update it with each block. That is small, stays flat, and could travel with a state.
+But it answers only for that height. A member that was cut off on the other branch went on signing unheard, so its newest result is exactly what no peer has a path for, and an honest member whose last votes were lost looks the same.
