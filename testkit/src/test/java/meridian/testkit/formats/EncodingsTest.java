@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// This build speaks as the previous release did, so that the two can run one ledger. [RecordEncodings] took the
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 /// from that release.
 class EncodingsTest {
     private static final Path RECORDED = Path.of("src/test/fixtures/5.0.0-encodings.txt");
+    private static final Path EARLIER = Path.of("src/test/fixtures/4.0.0-encodings.txt");
     private static final Map<String, Codec> CODECS = Codec.all();
     private static final String KEEP_IT =
             "A released layout never changes. Put it back, and give the new form a new tag.";
@@ -33,10 +35,11 @@ class EncodingsTest {
         }
     }
 
+    /// The earlier one has samples that the previous one lacks.
     @Test
-    void everySampleOfThePreviousReleaseIsReadAndWrittenAgainByteForByte() throws IOException {
+    void everySampleOfTheLastTwoReleasesIsReadAndWrittenAgainByteForByte() throws IOException {
         Set<String> listed = Gated.listed();
-        assertAll(pins("sample").stream()
+        assertAll(Stream.concat(pins("sample").stream(), pinsIn(EARLIER, "sample").stream())
                 .filter(sample -> !listed.contains("dropped " + sample.form()))
                 .map(sample -> () -> assertRoundTrip(sample)));
     }
@@ -83,8 +86,12 @@ class EncodingsTest {
     }
 
     private static List<Pin> pins(String kind) throws IOException {
+        return pinsIn(RECORDED, kind);
+    }
+
+    private static List<Pin> pinsIn(Path file, String kind) throws IOException {
         var pins = new ArrayList<Pin>();
-        for (String line : Files.readAllLines(RECORDED)) {
+        for (String line : Files.readAllLines(file)) {
             String[] words = line.split(" ", -1);
             if (words[0].equals(kind)) pins.add(new Pin(requireNonNull(words[1]), words.length > 2 ? words[2] : ""));
         }

@@ -182,6 +182,7 @@ class EarlyAnswersTest {
     void aGatewayThatMissedTheCommitsAsksForTheResultAfterARestart() {
         Interference loss = withholdCommits(envelope -> envelope.isTo(gateway));
         Answer first = await(send(transfer, Await.FIRST));
+        assertEquals(List.of(first.height()), storedEarly(), "it answered before it had stored the certificate");
         consortium.runFor(ofMillis(100));
         gateway.kill();
         assertEquals(List.of(first.height()), storedEarly());

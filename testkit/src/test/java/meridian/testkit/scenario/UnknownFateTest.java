@@ -21,7 +21,10 @@ import meridian.testkit.simulation.SimAccount;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.network.Interference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Without a quorum every gateway turns new writes away at once, and none says `refused` of an id that was paid.
 class UnknownFateTest {
@@ -125,13 +128,13 @@ class UnknownFateTest {
         assertEquals(Status.REFUSED, atOnce(spare, transfer()).status());
     }
 
-    @Test
-    void aSpareThatIsCutOffRepeatsAnOutcomeThatItForwarded() {
-        keepTheSparesIndexBehind();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aSpareThatIsCutOffRepeatsAnOutcomeThatItForwarded(int seconds) {
+        Interference lag = keepTheSparesIndexBehind();
         Operation paid = transfer();
         long height = send(spare, paid).height();
-        consortium.runFor(ofSeconds(2));
-        consortium.network().isolate(List.of(spare));
+        cutTheSpareOff(seconds, lag);
         consortium.runFor(ofSeconds(3));
 
         Answer again = atOnce(spare, paid);
@@ -210,16 +213,16 @@ class UnknownFateTest {
         assertTrue(send(writer, late).replayed());
     }
 
-    @Test
-    void aSpareThatIsCutOffKnowsTheIdsThatItAnsweredInAnyOtherCallToo() {
-        keepTheSparesIndexBehind();
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aSpareThatIsCutOffKnowsTheIdsThatItAnsweredInAnyOtherCallToo(int seconds) {
+        Interference lag = keepTheSparesIndexBehind();
         Operation forwarded = transfer();
         assertTrue(send(spare, forwarded).basis().isEarly());
         Operation lookedUp = transfer();
         assertTrue(send(writer, lookedUp).isApplied());
         assertNotNull(await(spare.lookup(lookedUp.id(), 0)).answer());
-        consortium.runFor(ofSeconds(2));
-        consortium.network().isolate(List.of(spare));
+        cutTheSpareOff(seconds, lag);
         consortium.runFor(ofSeconds(3));
 
         assertTrue(atOnce(spare, new Operation.Cancel(forwarded.id())).isApplied());
@@ -246,9 +249,16 @@ class UnknownFateTest {
         assertTrue(again.isApplied() && again.replayed(), again::toString);
     }
 
-    private void keepTheSparesIndexBehind() {
+    /// One that is cut off at once has had no time to ask for its chain.
+    private void cutTheSpareOff(int afterSeconds, Interference lag) {
+        if (afterSeconds == 0) lag.mayMiss();
+        else consortium.runFor(ofSeconds(afterSeconds));
+        consortium.network().isolate(List.of(spare));
+    }
+
+    private Interference keepTheSparesIndexBehind() {
         consortium.runFor(ofSeconds(1));
-        consortium
+        return consortium
                 .network()
                 .drop(sent -> sent.isTo(spare)
                         && sent.message() instanceof ClientMessage.Reply reply
