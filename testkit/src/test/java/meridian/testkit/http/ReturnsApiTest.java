@@ -47,7 +47,7 @@ class ReturnsApiTest extends FollowUpsOverHttp {
                                 part("R4", id, "0.01"))));
         assertEquals(
                 List.of("R3"),
-                select(Json.text(next("B01", "pacs.004", "R3"), "xml"), FLOWS + "pacs.004.001.10", "//RtrId", "."));
+                select(Json.text(next("B01", "pacs.004", ">R3<"), "xml"), FLOWS + "pacs.004.001.10", "//RtrId", "."));
         assertTrue(report("B02", pacs004("M3", part("R3", id, "1"))).contains("this id has already applied"));
         assertEquals(List.of("1000.00", "1000.00"), List.of(balance("B01-1"), balance("B02-1")));
     }
