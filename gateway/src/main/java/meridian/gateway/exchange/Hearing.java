@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import meridian.client.UnavailableException;
@@ -47,12 +48,15 @@ final class Hearing {
         this.translator = translator;
         this.bank = bank;
         this.said = said;
-        var creditors = new HashMap<String, Customer>();
+        var creditors = new HashMap<String, Optional<Customer>>();
         for (SystemVerdict each : said) {
             answers.add(null);
             if (each.stance() == Stance.YES) acceptedRefs.add(each.ref());
-            Customer creditor = each.particulars().creditor();
-            if (creditor.hasAccount() && !creditor.equals(creditors.computeIfAbsent(each.ref(), _ -> creditor)))
+            // A yes that names no account means the offer's.
+            Optional<Customer> creditor =
+                    Optional.of(each.particulars().creditor()).filter(Customer::hasAccount);
+            if ((creditor.isPresent() || each.stance() == Stance.YES)
+                    && !creditor.equals(creditors.computeIfAbsent(each.ref(), _ -> creditor)))
                 objectedRefs.add(each.ref());
             if (each.objects() && each.isOfGroup()) objectedMessages.add(SystemVerdict.nameIn(each.messageId()));
             else if (each.objects()) objectedRefs.add(each.ref());
@@ -65,8 +69,8 @@ final class Hearing {
         List<Integer> open = new ArrayList<>();
         for (int i = 0; i < said.size(); i++) {
             if (isOpen(i)) open.add(i);
+            if (isOpen(i) || !said.get(i).fault().isEmpty()) noteObjection(said.get(i));
         }
-        for (int i : open) noteObjection(said.get(i));
         for (boolean isGroup : List.of(false, true)) {
             for (int i : open) {
                 if (said.get(i).isOfGroup() == isGroup) answers.set(i, hear(said.get(i)));
@@ -91,9 +95,10 @@ final class Hearing {
                         && CaseNames.mayMeanOneNotHandedOut(said.get(position)));
     }
 
-    /// One that gives no `ref` objects to every offer that it may mean.
+    /// One that gives no `ref` objects to every offer that it may mean. So does such a yes with an account, which is
+    /// never taken, so that no other yes pays to another.
     private void noteObjection(SystemVerdict verdict) {
-        if (!verdict.objects()
+        if (!(verdict.objects() || namesAccount(verdict))
                 || verdict.isOfGroup()
                 || !CaseNames.refIn(verdict).isEmpty()) return;
         for (Case each : desk.names().namedBy(verdict)) {
@@ -155,8 +160,7 @@ final class Hearing {
     }
 
     private Pacs002.Entry judge(Case offer, SystemVerdict verdict) {
-        boolean namesAccount = verdict.stance() == Stance.YES
-                && verdict.particulars().creditor().hasAccount();
+        boolean namesAccount = namesAccount(verdict);
         AccountId account = namesAccount && (isWaiting(offer) || mayBePaid(offer))
                 ? verdict.accountFor(offer.route, offer.account, bank, translator.get())
                 : null;
@@ -177,6 +181,11 @@ final class Hearing {
         }
         desk.judged(offer, verdict.code(), account);
         return offer.status();
+    }
+
+    private static boolean namesAccount(SystemVerdict verdict) {
+        return verdict.stance() == Stance.YES
+                && verdict.particulars().creditor().hasAccount();
     }
 
     private boolean isObjectedTo(Case offer) {

@@ -35,6 +35,9 @@ public final class Tray {
     /// A credit is told without its message after this time, since another gateway may have handed that out.
     private static final Duration WAIT_FOR_MESSAGE = Duration.ofSeconds(10);
 
+    /// Of a message that is not acknowledged, since its first page may have been lost.
+    private static final int HANDINGS_BEFORE_CREDIT = 2;
+
     private static final int MAX_PAGE_BYTES = 2 << 20;
     private static final int MAX_POLLS = 256;
     private static final int PAGES_KEPT = 1024;
@@ -137,7 +140,7 @@ public final class Tray {
         return true;
     }
 
-    /// Keeps a credit's first handing behind its message, which a lost page must repeat first.
+    /// Keeps a credit's first handing behind its message, until that is acknowledged or has been repeated.
     ///
     /// @param otherwise how long it waits if its message is not here
     private void planOutcome(Ticket.Ref credit, Duration otherwise) {
@@ -145,8 +148,8 @@ public final class Tray {
         if (outcome == null || outcome.handings > 0) return;
         unqueue(outcome);
         Slot message = messages.get(credit);
-        if (message != null && message.handings == 0) return;
-        outcome.dueNanos = message == null ? now() + otherwise.toNanos() : message.dueNanos;
+        if (message != null && message.handings < HANDINGS_BEFORE_CREDIT) return;
+        outcome.dueNanos = message == null ? now() + otherwise.toNanos() : now();
         resting.add(outcome);
     }
 
@@ -263,7 +266,8 @@ public final class Tray {
         slot.pollsBefore = polled;
         slot.dueNanos = now() + pause.toNanos();
         resting.add(slot);
-        if (slot.handings == 1 && slot.delivery instanceof Delivery.Told told) planOutcome(told.ref(), Duration.ZERO);
+        if (slot.handings == HANDINGS_BEFORE_CREDIT && slot.delivery instanceof Delivery.Told told)
+            planOutcome(told.ref(), Duration.ZERO);
     }
 
     private long now() {

@@ -2,29 +2,49 @@ package meridian.gateway.iso;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.gateway.json.Invalid;
+import meridian.gateway.json.Vocabulary;
 
 /// Reads the statuses of one pacs.002. One that cannot be read spoils no other.
 final class VerdictReader {
     private static final String NO_REASON_GIVEN = "MS03";
+    private static final Pattern COUNT = Pattern.compile("[0-9]{1,15}");
     private static final Element NOTHING = Element.of("");
-    private static final References NO_REFERENCES = new References("", "", "", "");
+    private static final String PARTLY_ACCEPTED = "PART";
+    private static final Set<String> BESIDE_A_REASON = Set.of("Orgtr", "AddtlInf");
 
     private final Element report;
     private final Element header;
     private final List<Element> groups;
     private final Map<String, Element> byMessage = new HashMap<>();
+    /// The messages to which a group, or one of its counts, gives a status that is no yes.
+    private final Set<String> notAllAccepted = new HashSet<>();
+    /// Those whose counts object to every one of their transactions.
+    private final Set<String> noneAccepted = new HashSet<>();
 
     VerdictReader(Element report) {
         this.report = report;
         header = report.holding(report.at("GrpHdr"));
         groups = report.at("OrgnlGrpInfAndSts");
-        for (Element group : groups) byMessage.putIfAbsent(messageOf(group), group);
+        for (Element group : groups) {
+            String message = messageOf(group);
+            byMessage.putIfAbsent(message, group);
+            String status = firstText(group, "GrpSts");
+            if ((!status.isEmpty() && Stance.of(status) != Stance.YES)
+                    || counted(group, each -> each != Stance.YES) > 0) notAllAccepted.add(message);
+            if (counted(group, Stance::objects) >= Math.max(1, sizeIn(firstText(group, "OrgnlNbOfTxs"))))
+                noneAccepted.add(message);
+        }
     }
 
     /// Beside transactions, a group with no status only names their message.
@@ -33,10 +53,27 @@ final class VerdictReader {
         var verdicts = new ArrayList<SystemVerdict>();
         for (Element each : transactions) verdicts.add(orUnreadable(each, false, () -> ofTransaction(each)));
         for (Element each : groups) {
-            if (transactions.isEmpty() || !each.at("GrpSts").isEmpty())
-                verdicts.add(orUnreadable(each, true, () -> of(each, each, each, each.text("GrpSts"), countIn(each))));
+            if (transactions.isEmpty() || !each.at("GrpSts").isEmpty() || noneAccepted.contains(messageOf(each)))
+                verdicts.add(orUnreadable(each, true, () -> ofGroup(each)));
         }
         return verdicts;
+    }
+
+    private SystemVerdict ofGroup(Element group) {
+        return of(group, group, group.id("OrgnlMsgNmId"), group, statusOf(group), countIn(group));
+    }
+
+    /// Its `GrpSts`, as far as the rest of the report bears that out.
+    private String statusOf(Element group) {
+        String status = codeIn(group, "GrpSts");
+        Stance stance = Stance.of(status);
+        if (!stance.objects() && noneAccepted.contains(messageOf(group))) return "";
+        return stance == Stance.YES && notAllAccepted.contains(messageOf(group)) ? PARTLY_ACCEPTED : status;
+    }
+
+    private static String codeIn(Element said, String name) {
+        if (said.at(name).stream().allMatch(each -> each.children().isEmpty())) return said.text(name);
+        throw Pacs008.malformed(null, name + " holds an element, and not just a code such as ACCP");
     }
 
     /// A group speaks for a transaction only if that names the group's message, or names none beside one group.
@@ -50,14 +87,16 @@ final class VerdictReader {
                 : groups.size() == 1 ? groups.getFirst() : NOTHING;
         Element original = namesMessage || messageOf(group).isEmpty() ? named : group;
         boolean areOfPayments = Stream.of(named, group).allMatch(each -> Kind.PAYMENT.mayBe(each.text("OrgnlMsgNmId")));
-        String ofGroup = areOfPayments ? group.text("GrpSts") : "";
-        String status = said.text("TxSts").isEmpty() ? ofGroup : said.text("TxSts");
-        boolean hasOwnReason =
-                !said.at("StsRsnInf").isEmpty() || (!said.text("TxSts").isEmpty() && Stance.of(status) != Stance.NO);
-        return of(said, original, hasOwnReason ? said : group, status, SystemVerdict.NO_GROUP);
+        String ofGroup = areOfPayments ? statusOf(group) : "";
+        String own = codeIn(said, "TxSts");
+        String status = own.isEmpty() ? ofGroup : own;
+        boolean hasOwnReason = !said.at("StsRsnInf").isEmpty() || (!own.isEmpty() && Stance.of(status) != Stance.NO);
+        String type = (named.text("OrgnlMsgNmId").isEmpty() ? original : named).id("OrgnlMsgNmId");
+        return of(said, original, type, hasOwnReason ? said : group, status, SystemVerdict.NO_GROUP);
     }
 
-    private SystemVerdict of(Element said, Element original, Element reasons, String status, int groupSize) {
+    private SystemVerdict of(
+            Element said, Element original, String type, Element reasons, String status, int groupSize) {
         Stance stance = Stance.of(status);
         Particulars particulars = Particulars.in(said);
         particulars.requirePlainAmounts();
@@ -68,7 +107,7 @@ final class VerdictReader {
                 Original.referencesIn(said),
                 stance,
                 stance == Stance.NO && reason.isEmpty() ? NO_REASON_GIVEN : reason,
-                original.id("OrgnlMsgNmId"),
+                type,
                 MessageReader.dayOf(said.text("OrgnlTxRef", "IntrBkSttlmDt")),
                 Stream.of("InstgAgt", "InstdAgt")
                         .flatMap(role -> RouteTerms.settlingAgent(said, header, role).stream())
@@ -78,14 +117,20 @@ final class VerdictReader {
                 "");
     }
 
+    /// One that cannot be read keeps the names that can, since it objects to what they name.
     private static SystemVerdict orUnreadable(Element said, boolean isGroup, Supplier<SystemVerdict> read) {
         try {
             return read.get();
         } catch (Invalid fault) {
+            String uetr = firstText(said, "OrgnlUETR");
             return new SystemVerdict(
                     firstText(said, "AcctSvcrRef"),
-                    messageOf(said),
-                    NO_REFERENCES,
+                    messageOf(said.at("OrgnlGrpInf").stream().findFirst().orElse(said)),
+                    new References(
+                            readableId(said, "OrgnlInstrId"),
+                            readableId(said, "OrgnlEndToEndId"),
+                            readableId(said, "OrgnlTxId"),
+                            Vocabulary.isId(uetr) ? uetr.toLowerCase(Locale.ROOT) : ""),
                     Stance.UNKNOWN,
                     "",
                     "",
@@ -97,11 +142,34 @@ final class VerdictReader {
         }
     }
 
+    private static String readableId(Element said, String name) {
+        try {
+            return said.id(name);
+        } catch (Invalid _) {
+            return "";
+        }
+    }
+
     private static int countIn(Element group) {
         String count = group.text("OrgnlNbOfTxs");
-        if (count.isEmpty()) return Integer.MAX_VALUE;
-        if (!count.matches("[0-9]{1,15}")) throw Pacs008.malformed(null, "OrgnlNbOfTxs is not a number");
-        return Math.clamp(Long.parseLong(count), 0, Integer.MAX_VALUE);
+        if (!count.isEmpty() && !COUNT.matcher(count).matches())
+            throw Pacs008.malformed(null, "OrgnlNbOfTxs is not a number");
+        return sizeIn(count);
+    }
+
+    /// The largest number, if the text is none.
+    private static int sizeIn(String count) {
+        return COUNT.matcher(count).matches()
+                ? Math.clamp(Long.parseLong(count), 0, Integer.MAX_VALUE)
+                : Integer.MAX_VALUE;
+    }
+
+    /// How many transactions have such a status by the group's `NbOfTxsPerSts`.
+    private static long counted(Element group, Predicate<Stance> isMeant) {
+        return group.at("NbOfTxsPerSts").stream()
+                .filter(each -> isMeant.test(Stance.of(firstText(each, "DtldSts"))))
+                .mapToLong(each -> sizeIn(firstText(each, "DtldNbOfTxs")))
+                .sum();
     }
 
     private static String messageOf(Element group) {
@@ -122,6 +190,13 @@ final class VerdictReader {
                 throw Pacs008.malformed(null, "StsRsnInf/Rsn/Cd is up to four capitals and digits, such as AC04");
             if (!own.isEmpty()) return Seal.isCode(own) ? own : Verdict.SEE_DETAIL;
         }
-        return "";
+        boolean hasOneInAnotherShape = said.at("StsRsnInf").stream()
+                .flatMap(each -> each.children().stream())
+                .anyMatch(each -> !BESIDE_A_REASON.contains(each.name()) && saysAnything(each));
+        return hasOneInAnotherShape ? Verdict.SEE_DETAIL : "";
+    }
+
+    private static boolean saysAnything(Element element) {
+        return !element.text().isEmpty() || element.children().stream().anyMatch(VerdictReader::saysAnything);
     }
 }

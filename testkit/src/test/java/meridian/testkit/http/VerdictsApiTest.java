@@ -146,6 +146,58 @@ class VerdictsApiTest extends FollowUpsOverHttp {
         assertStillOpen(one);
     }
 
+    @Test
+    void aStatusThatHoldsElementsIsNeitherAYesNorItsGroups() throws Exception {
+        Bulk one = offer(1);
+        for (String report : List.of(
+                one.group("ACCP") + one.row(0, tag("Cd", "RJCT")),
+                one.group("ACCP") + one.row(0, tag("Prtry", "NO")),
+                one.group("ACCP" + tag("Cd", "RJCT")) + one.row(0, ""),
+                one.row(0, "ACCP" + tag("Cd", "RJCT")))) assertEquals("400 malformed_message", say(report), report);
+        assertStillOpen(one);
+    }
+
+    @Test
+    void anObjectionCountsHoweverItIsWritten() throws Exception {
+        Bulk one = offer(1);
+        String yes = one.row(0, "ACCP");
+        String unreadableNo = tag("TxSts", "RJCT") + because("closed");
+        String uetr = one.xml.replaceFirst("(?s).*<UETR>(.*)</UETR>.*", "<OrgnlUETR>$1</OrgnlUETR>");
+        for (String report : List.of(
+                yes + tag("TxInfAndSts", uetr + unreadableNo),
+                yes + tag("TxInfAndSts", one.named() + unreadableNo),
+                yes + one.row(0, "ACCP", crediting("B02-2")),
+                yes + tag("TxInfAndSts", uetr + tag("TxSts", "ACCP") + crediting("B02-2")),
+                one.row(0, "ACCP", tag("StsRsnInf", tag("Rsn", "AC04"))),
+                one.group("ACCP") + one.row(0, "", tag("StsRsnInf", tag("StsRsn", tag("Cd", "AC04")))),
+                one.group("PART", tag("OrgnlNbOfTxs", 1), counted(1, "RJCT")) + yes))
+            assertEquals("400 conflicting_statuses", say(report), report);
+        String ofReturn = tag("OrgnlGrpInf", tag("OrgnlMsgId", "NOTPROVIDED") + tag("OrgnlMsgNmId", "pacs.004.001.10"));
+        assertEquals("404 unknown_payment", say(one.group("PART"), one.row(0, "ACCP", ofReturn)));
+        assertStillOpen(one);
+    }
+
+    @Test
+    void aGroupsYesThatIsNotForAllAcceptsOnlyThoseThatSaySo() throws Exception {
+        Bulk bulk = offer(3);
+        String silent = bulk.row(0, "", bulk.named());
+        assertEquals("400 not_a_verdict", say(bulk.group("ACCP", counted(1, "RJCT")), silent));
+        assertEquals("400 not_a_verdict", say(bulk.group("ACCP", counted(2, "ACCP"), counted(1, "PDNG")), silent));
+        assertEquals("400 not_a_verdict", say(bulk.group("ACCP"), bulk.group("PDNG"), silent));
+        assertEquals(
+                "PDNG rejected, PDNG accepted",
+                say(
+                        bulk.group("PART", tag("OrgnlNbOfTxs", 3), counted(1, "RJCT")),
+                        bulk.row(0, "RJCT"),
+                        bulk.row(1, "ACCP")));
+        assertEquals("PDNG accepted", say(bulk.group("ACCP", counted(1, "ACCP"), counted(0, "RJCT")), bulk.row(2, "")));
+        assertEquals("RJCT MS03, ACSC, ACSC", send("B01", bulk.xml));
+    }
+
+    private static String counted(int transactions, String status) {
+        return tag("NbOfTxsPerSts", tag("DtldNbOfTxs", transactions) + tag("DtldSts", status));
+    }
+
     private static String crediting(String account) {
         return tag("OrgnlTxRef", tag("CdtrAcct", tag("Id", account(account))));
     }
@@ -230,21 +282,28 @@ class VerdictsApiTest extends FollowUpsOverHttp {
                 ledger.asBank("B03", "/v1/inbox?timeout_ms=100", null).text().contains(unseen.toString()));
     }
 
-    @Test
-    void aReturnComesBeforeTheOutcomeThatHasItsRef() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReturnComesBeforeTheOutcomeThatHasItsRef(boolean isFirstPageLost) throws Exception {
         UUID paid = pay(randomUUID(), "B01-5", "B02-5", "9");
         long ack = 0;
         for (int i = 0; i < 3; i++) {
             String sent = pacs004("M", part("R" + i, paid, "1"));
             var _ = ledger.asBank("B02", "/v1/messages?timeout_ms=1", sent);
             var types = new ArrayList<String>();
+            boolean isLost = isFirstPageLost;
             for (int polls = 0; polls < 20 && types.size() < 2; polls++) {
                 JsonNode page = ledger.asBank("B01", "/v1/inbox?timeout_ms=1000&limit=1&ack=" + ack, null)
                         .json();
+                if (isLost) {
+                    isLost = page.path("messages").isEmpty();
+                    continue;
+                }
                 ack = Json.integer(page, "ack");
                 page.path("messages").forEach(each -> types.add(Json.text(each, "type")));
             }
             assertEquals(List.of("pacs.004", "pacs.002"), types);
         }
+        var _ = ledger.asBank("B01", "/v1/inbox?timeout_ms=0&ack=" + ack, null);
     }
 }
