@@ -39,6 +39,7 @@ final class Claims {
     private final UUID id;
     private final long amount;
     private final int mark;
+    private final Set<Integer> marksOfTwins;
     private final Supplier<CompletableFuture<?>> pause;
     /// The earlier claims whose ids were unused at the last look.
     private final List<Claim> unsettled = new ArrayList<>();
@@ -56,6 +57,7 @@ final class Claims {
         this.original = original;
         id = sent.id();
         mark = sent.mark();
+        marksOfTwins = sent.marksOfTwins();
         this.amount = amount;
         this.pause = pause;
         left = original.amount();
@@ -129,7 +131,7 @@ final class Claims {
     }
 
     private boolean isTwin(Claim claim) {
-        return mark != 0 && claim.mark == mark && claim.amount == amount;
+        return marksOfTwins.contains(claim.mark) && claim.amount == amount;
     }
 
     private boolean fitsBesideAll() {

@@ -111,11 +111,12 @@ public final class Content {
     void open(XMLStreamReader xml) {
         String name = xml.getLocalName();
         String parent = Objects.requireNonNullElse(parents.peek(), "");
+        boolean isOfAnotherSchema = parents.contains("Envlp");
         parents.push(name);
         isReshaped |= Versions.isReshaped(parent, name);
         Versions.Renaming renaming = Versions.renaming(parent, name);
         String latest = renaming != null ? renaming.after() : name.equals("BIC") ? "BICFI" : name;
-        meaning.token('<', latest);
+        meaning.open(latest, isOfAnotherSchema || Recast.MARKS.contains(name));
         if (renaming == null) token('<', latest);
         else token('<', name, era -> renaming.in(Versions.ERAS.get(era)));
         isAmount = false;
@@ -149,7 +150,7 @@ public final class Content {
 
     void close() {
         token('>', "");
-        meaning.token('>', "");
+        meaning.close();
         parents.pop();
         isAmount = false;
     }

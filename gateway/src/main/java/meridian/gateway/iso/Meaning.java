@@ -3,6 +3,7 @@ package meridian.gateway.iso;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
@@ -48,9 +49,25 @@ public record Meaning(long outline, long times) {
         private final MessageDigest outline = Sha256.newDigest();
         private final MessageDigest times = Sha256.newDigest();
         private final StringBuilder tokens = new StringBuilder();
+        /// The open elements that have held nothing so far, the outermost first.
+        private final ArrayDeque<String> empty = new ArrayDeque<>();
+
         private boolean hasSpellings;
 
+        /// One that holds nothing is left out, since systems add and drop those.
+        ///
+        /// @param countsIfEmpty whether it says something just by being there
+        void open(String name, boolean countsIfEmpty) {
+            if (countsIfEmpty) token('<', name);
+            else empty.addLast(name);
+        }
+
+        void close() {
+            if (empty.pollLast() == null) token('>', "");
+        }
+
         void token(char kind, String text) {
+            while (!empty.isEmpty()) tokens.append("\0<").append(empty.removeFirst());
             tokens.append('\0').append(kind).append(text);
             if (tokens.length() > BUFFERED_CHARS) flush();
         }

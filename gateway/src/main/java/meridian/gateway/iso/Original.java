@@ -1,5 +1,6 @@
 package meridian.gateway.iso;
 
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param type such as `pacs.008.001.08`
 /// @param date its settlement date, or else when it was made
+/// @param isDatedByStamp whether that is the day of a time, which another zone can change
 /// @param place its `OrgnlClrSysRef`
 public record Original(
         String messageId,
@@ -25,6 +27,7 @@ public record Original(
         References references,
         Agent debtorAgent,
         String date,
+        boolean isDatedByStamp,
         String place,
         Particulars particulars) {
     private static final Pattern PLACE = Pattern.compile("([1-9][0-9]{0,17})/([0-9]{1,9})");
@@ -39,6 +42,14 @@ public record Original(
     static Original in(Element transaction, List<Element> group, Agent debtorAgent) {
         List<Element> own = transaction.at("OrgnlGrpInf");
         Element header = !own.isEmpty() ? own.getFirst() : group.size() == 1 ? group.getFirst() : transaction;
+        String date = Stream.of(
+                        transaction.text("OrgnlIntrBkSttlmDt"),
+                        transaction.text("OrgnlTxRef", "IntrBkSttlmDt"),
+                        header.text("OrgnlCreDtTm"),
+                        transaction.text("AccptncDtTm"))
+                .filter(text -> !text.isEmpty())
+                .findFirst()
+                .orElse("");
         return new Original(
                 header.id("OrgnlMsgId"),
                 header.id("OrgnlMsgNmId"),
@@ -46,15 +57,8 @@ public record Original(
                 RouteTerms.agentAt(transaction, "OrgnlTxRef", "DbtrAgt")
                         .or(() -> RouteTerms.agentAt(transaction, "RtrChain", "CdtrAgt"))
                         .orElse(debtorAgent),
-                Stream.of(
-                                transaction.text("OrgnlIntrBkSttlmDt"),
-                                transaction.text("OrgnlTxRef", "IntrBkSttlmDt"),
-                                header.text("OrgnlCreDtTm"),
-                                transaction.text("AccptncDtTm"))
-                        .filter(text -> !text.isEmpty())
-                        .map(MessageReader::dayOf)
-                        .findFirst()
-                        .orElse(""),
+                MessageReader.dayOf(date),
+                date.contains("T"),
                 transaction.id("OrgnlClrSysRef"),
                 Particulars.in(transaction));
     }
@@ -146,6 +150,20 @@ public record Original(
         return !Identity.nameIn(references.transaction()).isEmpty();
     }
 
+    /// The same on the days that its stamp has in other zones. Empty unless only that stamp and a `TxId` name it.
+    public List<Original> inOtherZones() {
+        LocalDate day = Identity.parsed(date);
+        if (!isDatedByStamp
+                || !hasTxId()
+                || id() != null
+                || placeInLedger().isPresent()
+                || !day.toString().equals(date)) return List.of();
+        return Stream.of(day.minusDays(1), day.plusDays(1))
+                .map(other -> new Original(
+                        messageId, type, references, debtorAgent, other.toString(), false, place, particulars))
+                .toList();
+    }
+
     /// The same with nothing but this id, if one is given, and this place for names.
     Original under(@Nullable UUID id, String otherPlace) {
         return new Original(
@@ -154,6 +172,7 @@ public record Original(
                 new References("", "", "", Objects.toString(id, "")),
                 debtorAgent,
                 "",
+                false,
                 otherPlace,
                 particulars);
     }

@@ -3,7 +3,9 @@ package meridian.gateway.iso;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.gateway.iso.Message.References;
 import meridian.protocol.agent.AgentKey;
@@ -94,9 +96,23 @@ public record Return(
         return original.id() != null;
     }
 
-    /// It is 0 if it has a `RtrId`, and otherwise stands for its date.
+    /// It is 0 if it has a `RtrId`, and otherwise stands for its date as that is spelled, which is all that 5.0.0
+    /// compares.
     int mark() {
-        return Identity.nameIn(name).isEmpty() ? transaction.identity().date().hashCode() << 1 | 1 : 0;
+        return Identity.nameIn(name).isEmpty() ? markOf(transaction.identity().date()) : 0;
+    }
+
+    /// Those of the returns that have its date, however they spell it. Empty if it has a `RtrId`.
+    Set<Integer> marksOfTwins() {
+        if (mark() == 0) return Set.of();
+        String date = transaction.identity().date();
+        return Stream.concat(Stream.of(date), ZonedDates.spellingsOf(MessageReader.dayOf(date)))
+                .map(Return::markOf)
+                .collect(Collectors.toSet());
+    }
+
+    private static int markOf(String date) {
+        return date.hashCode() << 1 | 1;
     }
 
     /// Whether each agent that it gives is some bank's.

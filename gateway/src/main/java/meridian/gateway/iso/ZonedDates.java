@@ -22,8 +22,12 @@ public record ZonedDates(Content.Begun beforeDate, String day, List<String> last
                                     .getId()))
             .toList();
 
+    static Stream<String> spellingsOf(String day) {
+        return ZONES.stream().map(zone -> day + zone);
+    }
+
     Stream<Hash> contents() {
-        return ZONES.stream()
-                .flatMap(zone -> lastNotes.stream().flatMap(last -> beforeDate.finishedWith(day + zone, last)));
+        return spellingsOf(day)
+                .flatMap(date -> lastNotes.stream().flatMap(last -> beforeDate.finishedWith(date, last)));
     }
 }

@@ -1,0 +1,9 @@
+# Two more rewritings made a paid payment rejected
+
+**How it showed.** A paid return named its payment by `TxId` and `OrgnlCreDtTm`. Its resend had that time in another zone, on another day, and was `RJCT NOOR`. A paid pacs.008 whose resend had gained or lost an empty element was `RJCT AM05`.
+
+**Cause.** The stamp's day stands in for the payment's date, so the resend found no payment and had another id. A meaning covered every element, also those that say nothing.
+
+**Cure.** A return that is dated by a stamp and finds nothing looks at the days before and after. A payment there leaves it `PDNG`, `conflicting_identifiers`. It is not paid, since senders use a `TxId` again on the next day. A meaning leaves out empty elements, but for those of another schema. A seal with no check of a meaning still cannot show that.
+
+**Test.** `RewrittenResendsApiTest`.
