@@ -22,8 +22,9 @@ reading and a block's stamp just carry the steady time, which 5.0.0 takes for an
 
 **What it cannot do.** A node believes its clock at the start. So f+1 members that are restarted with the same wrong clock, or that run
 5.0.0, or f liars and one such member, take along all whose clocks have stepped likewise. A clock that is slewed is slewed in the
-monotonic clock too, and so is followed. If all members' machines are suspended together, ledger time stays behind until f+1 are restarted
-or the step is made up.
+monotonic clock too, and so is followed. If all members' machines stand still together and [no kernel counts that time](bugs/suspension-taken-for-a-step.md), ledger time stays
+behind until f+1 are restarted or the step is made up. While ledger time is ahead, a step of up to twice that lead looks like the correction
+of a slow clock, and is followed.
 
 ## Gateways have no such clock
 

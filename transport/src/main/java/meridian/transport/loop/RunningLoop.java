@@ -22,6 +22,11 @@ public interface RunningLoop extends Loop, AutoCloseable {
         return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
     }
 
+    @Override
+    default long unsteppedNanos() {
+        return Uptime.OF_THIS_MACHINE.nanos();
+    }
+
     /// The time spent in tasks so far. Its rate of growth says how close the loop is to saturation.
     long busyNanos();
 
