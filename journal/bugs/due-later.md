@@ -5,8 +5,8 @@ a close at 18:00, the ledger's own open date was `not_yet_due` until midnight.
 
 **Cause.** The limit ran from the stamp, or from `AccptncDtTm`, whenever the payment was due. A date was due only at its sender's midnight.
 
-**Fix.** `Timetable` runs both limits from the due time if that is later. A date is also due once ledger time has passed the close of the
-date before. Every gateway works that out from the proven calendar, so a bank's gateways agree, and a payee does not judge it. Before
+**Fix.** `Timetable` runs both limits from the due time if that is later. A date is also due once its business day is
+[proven to be open](moved-close.md). A payee does not judge that. Before
 version 4 of the rules midnight still counts, since copies of those payments are sought only from then on.
 
 **Test.** `DueTimesTest`.

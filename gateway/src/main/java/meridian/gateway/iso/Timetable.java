@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.OptionalLong;
 import meridian.gateway.iso.Message.Transaction;
+import meridian.protocol.agent.AgentView.OpenDay;
 import meridian.protocol.roster.ClosingTime;
 import meridian.protocol.roster.DayCalendar;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Either the ledger's time or this gateway's clock may be wrong. Where they differ, the sender's stamp shows which one
 /// the sender lives by. What is left of the limit by that clock is then added to the ledger's time. A deadline that the
-/// sender wrote is never moved.
+/// sender wrote is never extended.
 ///
 /// @param limit of an instant payment
 /// @param ownMs this gateway's clock
@@ -51,10 +52,13 @@ record Timetable(
         Period written = transaction.period();
         if (leadMs > AGREEING_MS && untilMs < written.untilMs())
             untilMs += Math.min(leadMs, written.untilMs() - untilMs);
-        return new Slot(
-                hasCome(dueMs, nowMs),
-                Math.min(untilMs, written.untilMs()),
-                isClear && nowMs < written.unclearFromMs());
+        long deadlineMs = Math.min(untilMs, written.untilMs());
+        if (ledgerMs() > 0 && leadMs < -STALE_MS && deadlineMs <= nowMs) {
+            // A ledger that is behind would still pay it. But it had to wait for that ledger to be due.
+            long lastMs = written.untilMs() <= nowMs ? Long.MIN_VALUE : dueMs + limit.toMillis();
+            deadlineMs = Math.min(deadlineMs, Math.max(lastMs, ledgerMs() - 1));
+        }
+        return new Slot(hasCome(dueMs, nowMs), deadlineMs, isClear && nowMs < written.unclearFromMs());
     }
 
     /// The present, by whichever clock this sender agrees with.
@@ -78,20 +82,24 @@ record Timetable(
     private long dueMs(Transaction transaction, long nowMs) {
         Period written = transaction.period();
         if (!written.isFromItsDate()) return written.fromMs();
-        long opensMs = openingOf(transaction.identity().day());
-        return opensMs <= ledgerMs() ? Math.min(written.fromMs(), Math.min(opensMs, nowMs)) : written.fromMs();
+        return Math.min(written.fromMs(), openingOf(transaction.identity().day(), nowMs));
     }
 
-    /// In ledger time. Copies of what was paid before version 4 of the rules are sought only from their date's
-    /// midnight on, so until then no day opens early.
-    private long openingOf(LocalDate date) {
+    /// When the date's business day opened, if it has. Copies of what was paid before version 4 of the rules are sought
+    /// only from their date's midnight on, so until then no day opens early.
+    private long openingOf(LocalDate date, long nowMs) {
         DayCalendar calendar = payers.roster().parameters().calendar();
         ClosingTime closing = calendar.closing();
-        if (closing == null || !payers.hasLongSeals()) return Long.MAX_VALUE;
-        long opensMs = closing.millisOn(date.minusDays(1));
-        boolean hasBegun = !calendar.runs().isEmpty()
-                && !date.isAfter(calendar.runs().getLast().firstDate());
-        return hasBegun ? Math.min(opensMs, ledgerMs()) : opensMs;
+        OpenDay day = payers.view().day();
+        LocalDate openDate = calendar.dateOf(day.number()).orElse(null);
+        if (closing == null || openDate == null || date.isAfter(openDate) || !payers.hasLongSeals())
+            return Long.MAX_VALUE;
+        long scheduledMs = closing.millisOn(date.minusDays(1));
+        // A ledger that is ahead has passed days that are still to come for the sender.
+        if (date.isBefore(openDate)) return scheduledMs;
+        // The close may have been moved, or have come late in an outage.
+        long openedMs = day.openedMillis() > 0 ? day.openedMillis() : scheduledMs;
+        return Math.min(openedMs, Math.min(ledgerMs(), nowMs));
     }
 
     private long ledgerMs() {

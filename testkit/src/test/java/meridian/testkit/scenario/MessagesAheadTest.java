@@ -14,6 +14,8 @@ import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.exchange.Tray;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Question;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.BankSystems;
 import meridian.testkit.simulation.Consortium;
@@ -67,6 +69,32 @@ class MessagesAheadTest {
 
         assertEquals(Verdict.rejected("AB05", "payee_silent"), answer());
         assertEquals(7_000, (double) consortium.now().minus(start).toMillis(), 1_500);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "8760, false", "-1, false"})
+    void aPacs009IsProlongedWhileItsPayeeReadsItsFeed(int hours, boolean standsStill) {
+        putAhead(hours, standsStill);
+        var reading = consortium
+                .network()
+                .drop(envelope -> envelope.isFrom(payee)
+                        && envelope.message() instanceof ClientMessage.Query query
+                        && query.question() instanceof Question.Feed);
+        consortium.after(ofSeconds(20), reading::end);
+        systems.resume(payee);
+        send(systems.pacs009(offer, PAYEE, 5));
+
+        assertEquals(Verdict.PAID, answer());
+    }
+
+    @Test
+    void aMessageThatIsLateIsRejectedThoughLedgerTimeIsBehind() {
+        putAhead(-1, false);
+        systems.resume(payee);
+        consortium.runFor(ofSeconds(10));
+        send(systems.pacs009(offer, PAYEE, 5));
+
+        assertEquals(Verdict.rejected("TM01", "too_late_to_ask"), answer());
     }
 
     @Test

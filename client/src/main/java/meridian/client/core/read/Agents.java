@@ -69,6 +69,11 @@ public final class Agents {
         fetching = null;
     }
 
+    /// Takes the proven number of the business day that was open at this ledger time.
+    void sawDay(long number, long timeMillis) {
+        view = view.with(view.day().after(number, timeMillis));
+    }
+
     /// Takes the proven hash of a commit's membership state, and that of its records. Completes once the view is at
     /// least as new.
     CompletableFuture<Void> follow(Hash state, Hash records, Commit commit, Nodes.Route route, long deadlineNanos) {
@@ -113,6 +118,6 @@ public final class Agents {
         if (view.fourth() == null && next.fourth() != null) environment.store().markFourthRules();
         membership = state;
         provenHeight = commit.height();
-        view = next;
+        view = next.with(view.day());
     }
 }

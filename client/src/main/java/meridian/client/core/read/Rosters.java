@@ -214,10 +214,9 @@ public final class Rosters {
         long askedNanos = fitness.running();
         return reads.newHead(minHeight, route(), deadlineNanos).thenApply(head -> {
             fitness.looked(askedNanos);
-            fitness.follow(
-                    bank,
-                    head.proof().state().usage().log(),
-                    head.anchor().commit().timeMillis());
+            long timeMillis = head.anchor().commit().timeMillis();
+            fitness.follow(bank, head.proof().state().usage().log(), timeMillis);
+            agents.sawDay(head.proof().summary().day(), timeMillis);
             return head;
         });
     }
