@@ -19,6 +19,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 from pacs008 import Status, Transaction, by_bic, by_member, decimal, message, statuses
+from waits import Attempt, Wait
 
 TICK_S = 0.05
 GIVE_UP_S = 40
@@ -99,13 +100,6 @@ class Door:
         if code == 200:
             return call.read(answer)
         return [Status("invalid" if 400 <= code < 429 and code != 408 else "unanswered", "", "", f"{code} {answer[:200]!r}")] * len(call.payments)
-
-
-@dataclass(frozen=True)
-class Wait:
-    due: float
-    seconds: float
-    story: str
 
 
 @dataclass
@@ -194,30 +188,33 @@ class Payer:
         that is held as the like of an earlier one gets both names, as docs/resends.md does.
         """
         known: dict[int, Status] = {}
-        door, causes = self.door if first_door is None else first_door, Counter[str]()
+        door = self.door if first_door is None else first_door
+        kind = call.kind + ("" if first_door is None else ", resent")
+        attempts: list[Attempt] = []
         while time.monotonic() - due < GIVE_UP_S:
+            began = time.monotonic()
             answers = self.doors[door].send(call)
             for index, status in enumerate(answers):
                 if status.code in FINAL and not is_same(known.setdefault(index, status), status):
                     self.fault(f"{call.kind}: {call.payments[index]} got {known[index]} and then {status}")
-            if len(known) == len(call.payments):
+            is_over = len(known) == len(call.payments)
+            cause = "" if is_over else next(f"{status.code} {status.reason}" for status in answers if status.code not in FINAL)
+            attempts.append(Attempt(self.plan.urls[door], began, time.monotonic(), cause))
+            if is_over:
                 if first_door is None:
                     self.door = door
-                story = call.kind + ("" if first_door is None else ", resent") + "".join(f"; {cause}" for cause in causes)
                 if not has_lapsed(call, known[0]):
-                    self.record.waits.append(Wait(due, time.monotonic() - due, story))
+                    self.record.waits.append(Wait(self.plan.bank, kind, due, tuple(attempts)))
                 return call, [known[index] for index in range(len(known))]
-            cause = next(status for status in answers if status.code not in FINAL)
-            causes[f"{cause.code} {cause.reason}"] += 1
-            if first_door is None and "before_cut_over" in cause.reason:
+            if first_door is None and "before_cut_over" in cause:
                 call = replace(call, made=datetime.now(UTC))
                 self.count("stamped again")
             if first_door is None:
                 call = replace(call, payments=tuple(map(self.told_apart, call.payments, answers)))
             door = (door + 1) % len(self.doors)
-            if causes.total() > 1:
-                time.sleep(min(0.5, 0.01 * causes.total()))
-        self.fault(f"{call.kind}{'' if first_door is None else ', resent'}: no final status in {GIVE_UP_S} s: {dict(causes)}")
+            if len(attempts) > 1:
+                time.sleep(min(0.5, 0.01 * len(attempts)))
+        self.fault(f"{kind}: no final status in {GIVE_UP_S} s: {dict(Counter(attempt.failure for attempt in attempts))}")
         return None
 
     def told_apart(self, payment: Transaction, status: Status) -> Transaction:
