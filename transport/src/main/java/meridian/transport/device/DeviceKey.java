@@ -30,7 +30,7 @@ public final class DeviceKey implements Signer {
     private static final long PATIENCE_MILLIS = 1000;
 
     /// The first signature also loads the library, connects and logs in.
-    private static final long FIRST_PATIENCE_MILLIS = 20_000;
+    static final long FIRST_PATIENCE_MILLIS = 20_000;
 
     private static final long RETRY_NANOS = 250_000_000;
     private static final long IDLE_CHECK_NANOS = 5_000_000_000L;

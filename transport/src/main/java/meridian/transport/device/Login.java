@@ -32,15 +32,18 @@ final class Login {
         if (earlier != null && earlier.files.computeIfAbsent(pinFile, _ -> fileMillis) == fileMillis)
             throw earlier.cause;
         try (var notes = RefusedPins.inTurn(identity, pinFile)) {
+            boolean isTried = false;
             try {
                 if (earlier == null) notes.requireUnlisted(pin);
+                else notes.requireUnlisted(pin, fileMillis);
+                isTried = true;
                 token.logIn(pin);
                 refusals.remove(pin);
                 notes.remove(pin);
             } catch (DeviceException e) {
                 if (e.refusesThePin()) {
                     refusals.put(pin, new Refusal(e, new HashMap<>(Map.of(pinFile, fileMillis))));
-                    notes.add(pin);
+                    if (isTried) notes.add(pin, fileMillis);
                 }
                 throw e;
             }

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Sha256;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class RefusedPins implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(RefusedPins.class.getName());
 
-    /// A process that hangs in its login must not keep the others out.
-    private static final long TURN_NANOS = 5_000_000_000L;
+    /// Lets a process that has just got its turn write down when.
+    private static final long LEAST_WAIT_NANOS = 500_000_000;
 
     private static final long POLL_NANOS = 10_000_000;
 
@@ -71,25 +73,47 @@ public final class RefusedPins implements AutoCloseable {
         return pins;
     }
 
+    /// A token may be slow to refuse, so a turn lasts as long as a login may. The lock's time says when it began, so
+    /// that a process which hangs in its login does not make each newcomer wait anew.
     private void awaitTurn(Path lock) throws IOException {
         FileChannel channel = FileChannel.open(lock, CREATE, WRITE);
         turn = channel;
         long began = System.nanoTime();
-        while (channel.tryLock() == null && System.nanoTime() - began < TURN_NANOS) LockSupport.parkNanos(POLL_NANOS);
+        while (channel.tryLock() == null) {
+            long ageMillis =
+                    System.currentTimeMillis() - Files.getLastModifiedTime(lock).toMillis();
+            if (System.nanoTime() - began > LEAST_WAIT_NANOS && Math.abs(ageMillis) > DeviceKey.FIRST_PATIENCE_MILLIS)
+                return;
+            LockSupport.parkNanos(POLL_NANOS);
+        }
+        channel.write(ByteBuffer.allocate(1), 0);
     }
 
     void requireUnlisted(String pin) throws DeviceException {
-        List<Path> listing =
-                notes.stream().filter(note -> read(note).contains(digest(pin))).toList();
+        requireNo(linesOf(pin));
+    }
+
+    /// The same for one writing of its file, which so costs one try however many processes have seen it.
+    void requireUnlisted(String pin, long fileMillis) throws DeviceException {
+        requireNo(line(pin, fileMillis)::equals);
+    }
+
+    private void requireNo(Predicate<String> line) throws DeviceException {
+        List<Path> listing = listing(line);
         if (!listing.isEmpty()) throw DeviceException.refusedBefore(listing);
     }
 
-    void add(String pin) {
-        if (notes.stream().anyMatch(note -> read(note).contains(digest(pin)))) return;
+    private List<Path> listing(Predicate<String> line) {
+        return notes.stream().filter(note -> read(note).stream().anyMatch(line)).toList();
+    }
+
+    void add(String pin, long fileMillis) {
+        String line = line(pin, fileMillis);
+        if (!listing(line::equals).isEmpty()) return;
         int kept = 0;
         for (Path note : notes) {
             List<String> lines = read(note);
-            lines.add(digest(pin));
+            lines.add(line);
             if (write(note, lines)) kept++;
         }
         if (kept == 0) LOG.log(Level.ERROR, "none of " + notes + " can be written, so a restart tries the PIN again");
@@ -98,8 +122,17 @@ public final class RefusedPins implements AutoCloseable {
     void remove(String pin) {
         for (Path note : notes) {
             List<String> lines = read(note);
-            if (lines.remove(digest(pin))) write(note, lines);
+            if (lines.removeIf(linesOf(pin))) write(note, lines);
         }
+    }
+
+    private String line(String pin, long fileMillis) {
+        return digest(pin) + " " + fileMillis;
+    }
+
+    private Predicate<String> linesOf(String pin) {
+        String digest = digest(pin);
+        return line -> line.startsWith(digest);
     }
 
     private String digest(String pin) {

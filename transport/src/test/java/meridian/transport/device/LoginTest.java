@@ -32,6 +32,27 @@ class LoginTest {
     }
 
     @Test
+    void aFileThatIsWrittenAgainCostsOneTryHoweverManyProcessesWatchIt(@TempDir Path dir) throws Exception {
+        Path file = Files.createFile(dir.resolve("pin"));
+        var processes = List.of(new Login("shared"), new Login("shared"), new Login("shared"));
+        var tries = new AtomicInteger();
+        Login.Token refusing = _ -> {
+            tries.incrementAndGet();
+            throw new DeviceException("C_Login", 0xA0);
+        };
+        for (int writes = 1; writes <= 2; writes++) {
+            Files.setLastModifiedTime(file, FileTime.fromMillis(1000L * writes));
+            for (Login login : processes)
+                assertThrows(DeviceException.class, () -> login.attempt(file, () -> "1234", refusing));
+            assertEquals(writes, tries.get());
+        }
+
+        Files.setLastModifiedTime(file, FileTime.fromMillis(3000));
+        for (Login login : processes) login.attempt(file, () -> "1234", _ -> {});
+        new Login("shared").attempt(file, () -> "1234", _ -> {});
+    }
+
+    @Test
     void aRefusalOutlastsTheProcessInItsDataFolderIfThePinsOwnTakesNoFile(@TempDir Path data) throws Exception {
         RefusedPins.keepIn(data);
         Path pinFile = Files.createFile(data.resolve("no-folder")).resolve("pin");
