@@ -6,6 +6,8 @@
 
 **Fix.** A search reads its page of 4 KiB into a buffer, and checks and searches that copy. A short or unreadable file is damage like any other. The product maps no other file itself. `SharedFile` uses `RandomAccessFile`, because an interrupt closes a channel for every thread.
 
+An index that could not even be opened, such as another user's, still kept the gateway from starting and failed every reload. It is now built anew too.
+
 **Cost.** Two system calls for each search of a large directory.
 
-**Test.** `DirectoryTest.anIndexThatIsEmptiedInUseFailsItsSearchesAndNotTheProcess`.
+**Tests.** `DirectoryTest.anIndexThatIsEmptiedInUseFailsItsSearchesAndNotTheProcess` and `anIndexThatCannotBeOpenedIsBuiltAnew`.

@@ -101,15 +101,15 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
 
     /// Null if there is no such index, or it is damaged, or not of the file as that is now.
     private @Nullable DirectoryRows opened(Path index) throws IOException {
-        if (!Files.exists(index)) return null;
-        var opened = new SharedFile(index);
+        SharedFile opened = null;
         DirectoryRows rows = null;
         try {
+            opened = new SharedFile(index);
             rows = rowsIn(opened);
         } catch (IOException _) {
-            // What cannot be read is built anew, like any other damage.
+            // What cannot be opened or read is built anew, like any other damage.
         }
-        if (rows == null) opened.close();
+        if (rows == null && opened != null) opened.close();
         return rows;
     }
 

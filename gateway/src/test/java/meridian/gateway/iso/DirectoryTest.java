@@ -9,8 +9,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -189,6 +192,16 @@ class DirectoryTest {
         Files.write(index, new byte[0]);
         assertThrows(UnavailableException.class, () -> inUse.accountWithIban(IBAN));
         assertEquals(new AccountId(1, 7), Directory.read(file, roster).accountWithIban(IBAN));
+    }
+
+    /// A socket stands for another user's file, since tests may run as root, who can open that.
+    @Test
+    void anIndexThatCannotBeOpenedIsBuiltAnew() throws IOException {
+        try (var socket = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
+            socket.bind(UnixDomainSocketAddress.of(index));
+        }
+        var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
+        assertEquals(new AccountId(1, 7), directory.whenRead(roster).accountWithIban(IBAN));
     }
 
     @Test
