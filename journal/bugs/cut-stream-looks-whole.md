@@ -6,6 +6,8 @@
 
 **Fix.** Such a socket has `SO_LINGER` 0 from before its head until its last byte is written, so any end is a reset, and TLS says no goodbye meanwhile. A body is whole only if it returned.
 
-**Not chosen.** Refusing HTTP/1.0 would break a bare `proxy_pass`. Writing the answer to a file first would give it a length, which survives a TCP relay that hides resets. But a node's export has no bound, and its first byte would come after a proxy's patience. The manual names that relay.
+**A reset was not enough.** Through a relay of plain TCP that turns a reset into an ordinary end, a killed process's report and both exports still looked whole, at 262,144 bytes of 14 to 31 million. JSON and XML show their own end, and CSV does not. So under HTTP/1.0 a CSV is first written into a counter, and gets a `Content-Length`. A frozen state can now be read before it is taken.
 
-**Tests.** `CutStreamTest`, and `ServerIdentityTest.aServerThatStopsWithinABodyOfHttp10SaysNoGoodbye`.
+**Not chosen.** Refusing HTTP/1.0 would break a bare `proxy_pass`. Writing the answer to a file first would let an export, which has no bound, fill a node's disk. Counting delays the first byte instead, and a proxy that gives up says so.
+
+**Tests.** `CutStreamTest`, `CsvOverHttp10Test`, and `ServerIdentityTest.aServerThatStopsWithinABodyOfHttp10SaysNoGoodbye`.

@@ -158,9 +158,12 @@ final class DayRoutes {
     }
 
     private static Response csv(Call call, Statement statement) {
+        Spelling spelling = call.spelling();
+        Response.Stream rows = out -> StatementCsv.write(out, statement, spelling);
         return Response.stream(Response.CSV, out -> {
             try (statement) {
-                StatementCsv.write(out, statement, call.spelling());
+                Response.measure(out, rows);
+                rows.writeTo(out);
             }
         });
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.BiConsumer;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -28,10 +29,11 @@ final class CsvRows {
         this.spelling = spelling;
     }
 
-    void balances(Snapshot snapshot, boolean withLimits) throws IOException {
+    void balances(int chunks, BiConsumer<Integer, Snapshot.BalanceSink> accountsIn, boolean withLimits)
+            throws IOException {
         text.append(withLimits ? "account,balance,limit\n" : "account,balance\n");
-        for (int chunk = 0; chunk < snapshot.balanceChunks(); chunk++) {
-            snapshot.takeBalances(chunk, (bank, number, balance, flags) -> {
+        for (int chunk = 0; chunk < chunks; chunk++) {
+            accountsIn.accept(chunk, (bank, number, balance, flags) -> {
                 account(bank, number).append(spelling.amount(balance));
                 if (withLimits) text.append(',').append(limit(flags));
                 text.append('\n');

@@ -46,7 +46,12 @@ final class Exports {
             Snapshot snapshot = freeze(minHeight);
             return new Prepared(snapshot.manifest().commit().height(), out -> {
                 try (snapshot) {
-                    new CsvRows(out, spelling()).balances(snapshot, withLimits);
+                    Spelling spelling = spelling();
+                    int chunks = snapshot.balanceChunks();
+                    Response.measure(
+                            out,
+                            trial -> new CsvRows(trial, spelling).balances(chunks, snapshot::readBalances, withLimits));
+                    new CsvRows(out, spelling).balances(chunks, snapshot::takeBalances, withLimits);
                 }
             });
         });
@@ -59,11 +64,16 @@ final class Exports {
         return limited(() -> {
             awaitStored(to, request.query("to") != null);
             List<HeightRange> ranges = held(from, to);
-            return new Prepared(ranges.isEmpty() ? 0 : ranges.getLast().last(), out -> {
-                var rows = new CsvRows(out, spelling());
+            Spelling spelling = spelling();
+            Response.Stream all = out -> {
+                var rows = new CsvRows(out, spelling);
                 rows.beginTransfers();
                 for (HeightRange range : ranges) copy(range, rows);
                 rows.flush();
+            };
+            return new Prepared(ranges.isEmpty() ? 0 : ranges.getLast().last(), out -> {
+                Response.measure(out, all);
+                all.writeTo(out);
             });
         });
     }

@@ -77,7 +77,15 @@ public final class Snapshot implements AutoCloseable {
     /// Takes one of the [#balanceChunks] and lists its accounts. The order is the same on every node; it is by bank
     /// and number until accounts are opened.
     public void takeBalances(int index, BalanceSink sink) {
-        byte[] leaves = trees.get(Table.ACCOUNTS.ordinal()).take(index);
+        list(trees.get(Table.ACCOUNTS.ordinal()).take(index), sink);
+    }
+
+    /// The same, but the chunk can still be taken.
+    public void readBalances(int index, BalanceSink sink) {
+        list(trees.get(Table.ACCOUNTS.ordinal()).read(index), sink);
+    }
+
+    private static void list(byte[] leaves, BalanceSink sink) {
         for (int leaf = 0; leaf < leaves.length; leaf += AccountLeaf.BYTES) {
             int bank = AccountId.bankOf(AccountLeaf.firstKey(leaves, leaf));
             for (int position = 0; position < AccountLeaf.count(leaves, leaf); position++) {

@@ -71,6 +71,13 @@ public record Response(int status, String contentType, Map<String, String> heade
         return new Response(200, contentType, Map.of(), body);
     }
 
+    /// A [Stream] in a format that does not show its own end, such as CSV, calls this first. HTTP/1.0 has no
+    /// chunks, and a relay of TCP can hide a reset, so such a caller needs a length. Only for that one is `trial`
+    /// run, which must write as many bytes as will follow.
+    public static void measure(OutputStream out, Stream trial) throws IOException {
+        if (out instanceof ChunkedOutput body) body.measure(trial);
+    }
+
     /// Runs `writer` later, as a [Stream].
     public static Response jsonStream(Consumer<JsonGenerator> writer) {
         return stream(JSON, out -> writeJson(out, writer));

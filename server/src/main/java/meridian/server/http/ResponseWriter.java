@@ -194,15 +194,16 @@ final class ResponseWriter {
         boolean isWanted = !slot.manner.headOnly && channel.isActive();
         slot.isEndedByClosing = isWanted && slot.manner.isOld;
         if (slot.isEndedByClosing) resetAtTheEnd(true);
-        channel.write(withHeaders(head, response, slot.manner));
-        PartyThreads.SPARE.execute(() -> runStream(slot, body, isWanted));
+        var out = new ChunkedOutput(channel, idle, isWanted);
+        if (slot.isEndedByClosing) out.hold(withHeaders(head, response, slot.manner));
+        else channel.write(withHeaders(head, response, slot.manner));
+        PartyThreads.SPARE.execute(() -> runStream(slot, body, out, isWanted));
     }
 
     /// A body that nobody wants runs too, until its first write, so that it lets go of what it holds.
-    private void runStream(Slot slot, Response.Stream body, boolean isWanted) {
+    private void runStream(Slot slot, Response.Stream body, ChunkedOutput out, boolean isWanted) {
         boolean isWhole = false;
         try {
-            var out = new ChunkedOutput(channel, idle, isWanted);
             body.writeTo(out);
             out.flush();
             isWhole = true;

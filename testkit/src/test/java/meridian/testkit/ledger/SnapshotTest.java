@@ -87,6 +87,23 @@ class SnapshotTest {
     }
 
     @Test
+    void balancesThatWereReadCanStillBeTakenAsTheyWere() {
+        var expected = busy.model.balances();
+        var read = new TreeMap<AccountId, Long>();
+        var taken = new TreeMap<AccountId, Long>();
+        try (Snapshot snapshot = busy.ledger().snapshot(1)) {
+            busy.run(15);
+            for (int chunk = 0; chunk < snapshot.balanceChunks(); chunk++)
+                snapshot.readBalances(chunk, (bank, number, sum, _) -> read.put(new AccountId(bank, number), sum));
+            busy.run(15);
+            for (int chunk = 0; chunk < snapshot.balanceChunks(); chunk++)
+                snapshot.takeBalances(chunk, (bank, number, sum, _) -> taken.put(new AccountId(bank, number), sum));
+        }
+        assertEquals(expected, read);
+        assertEquals(expected, taken);
+    }
+
+    @Test
     void anExportListsEveryAccountAtItsHeight() {
         var expected = busy.model.balances();
         var exported = new TreeMap<AccountId, Long>();

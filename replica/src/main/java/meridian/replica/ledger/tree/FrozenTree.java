@@ -43,20 +43,27 @@ public final class FrozenTree {
             preserved.accumulateAndGet(index / Long.SIZE, 1L << index, (word, bit) -> word | bit);
         }
 
-        /// The tree may be changing records during the copy, but only preserved ones, which are then put back.
         synchronized byte[] take(int chunk) {
-            markTaken(chunk);
+            byte[] bytes = read(chunk);
+            taken = true;
+            old.clear();
+            return bytes;
+        }
+
+        /// The tree may be changing records during the copy, but only preserved ones, which are then put back.
+        synchronized byte[] read(int chunk) {
+            requireKept(chunk);
             settleOld(chunk);
             byte[] bytes = copy(chunking.firstOf(chunk), chunking.bytesIn(chunk));
             int size = chunking.recordBytes();
             for (OldRecord record : old) System.arraycopy(record.bytes(), 0, bytes, record.position() * size, size);
-            old.clear();
             return bytes;
         }
 
         /// Like [#take], for the values of some ascending words.
         synchronized long[] takeWords(int chunk, int[] words) {
-            markTaken(chunk);
+            requireKept(chunk);
+            taken = true;
             settleOld(chunk);
             int size = chunking.recordBytes();
             int perRecord = Patch.wordsIn(size);
@@ -74,9 +81,8 @@ public final class FrozenTree {
             return values;
         }
 
-        private void markTaken(int chunk) {
+        private void requireKept(int chunk) {
             if (taken || released) throw new IllegalStateException("chunk " + chunk + " is no longer kept");
-            taken = true;
         }
 
         private void settleOld(int chunk) {
@@ -105,7 +111,16 @@ public final class FrozenTree {
 
     public byte[] take(int chunk) {
         preserveUnsettledIn(chunk);
-        byte[] bytes = chunk(chunk).take(chunk);
+        return unlessReleased(chunk, chunk(chunk).take(chunk));
+    }
+
+    /// Like [#take], but the chunk is still kept.
+    public byte[] read(int chunk) {
+        preserveUnsettledIn(chunk);
+        return unlessReleased(chunk, chunk(chunk).read(chunk));
+    }
+
+    private byte[] unlessReleased(int chunk, byte[] bytes) {
         if (released) throw new IllegalStateException("released while chunk " + chunk + " was being read");
         return bytes;
     }
