@@ -1,0 +1,25 @@
+# A bank once waited 14.7 s in a rolling upgrade
+
+**How it showed.** `testkit/drills/upgrade`, at 500 payments a second from 4.0.0 to a build near 5.0.0, failed once in CI on eight cores. Its longest wait is usually 2.2 to 2.4 s. Nothing else of that run survives, so its cause cannot be proved.
+
+**What can add up to it.** The drill's callers ask for `timeout_ms=2000`, give a socket 10 s, and pause 10 ms longer at each try.
+
+| Sum | Verdict |
+|---|---|
+| One timeout of 2 s and a second try | The size of the usual longest wait |
+| A silent socket's 10 s, two timeouts and a last try | Possible, but not seen |
+| Seven timeouts, 0.27 s of pauses and a last try | Fits any gateway that is slow for 14 s, and so names no cause |
+| Two abandoned claims of 7 s | Ruled out: the drill sends no return |
+| A node's quiet start of 12 s and a timeout | Not seen. Members dial each other meanwhile |
+| A gateway's slow start of 15 s | Ruled out: it holds only bodies of 16 KiB or more, for half of their timeout |
+| A spare's patience, which is under 8 s while the members answer promptly | Too short by itself |
+
+**What was seen.** One run from 4.0.0 to 5.0.0, on four cores of a machine with three times as much work as cores, had a wait of 37.6 s. Every answer was right. In the eight steps that replaced or killed a member, no wait passed 5.7 s. The two steps that stopped the writer's process had waits of 37.6 and 24.6 s, at all five banks alike.
+
+In the longest, the writer stopped 8 s after its spare had begun to listen. That one was stopped in turn, and the next took over 9 s after its own start. This takeover took under a second, and the members reported stages of about 100 ms. So neither the ledger nor the failover was stuck. The gateways were cold: they answered 429 `overloaded` and `PDNG`, up to 7.8 s after a call whose timeout was 2 s.
+
+**The likely cause** is the same. [The manual](../../docs/upgrading.md) says to let a spare warm up for half a minute before its writer is replaced. The drill's small size, which CI runs, does not wait. All banks then move to code that has yet to be compiled, and on busy cores their resends come faster than it serves them. In the same run the first calls to a cold 4.0.0 waited 13 s, with no upgrade at all.
+
+**What changed.** The drill now prints its longest wait's bank, call and step, every attempt with its answer, and what the processes logged meanwhile. Its timing and its limit are as they were.
+
+**Still open.** A cold gateway on starved cores keeps banks waiting. The simulator has no compiler to wait for, so this was not tried there.
