@@ -46,3 +46,19 @@ These runs had a warm-up of 30 s, and resent the oldest payment first.
 | 5,000 | 3,136 | 1,465 | 73,073 | 73,674 | 43,594 (3) | 68,910 | 138,754 | 4.0, 2.7 | 27.1 | 0.0 |
 
 **That order of resends was a mistake.** Cold gateways refuse with 429, and even at 1,000 a second 3,099 and 946 payments timed out in the warm-up. A measured payment that was refused then waited behind all of those, which is probably the 70 s at 1,800. Payments that are past their limit now go last, and the warm-up takes a minute.
+
+These runs had both changes, and are the ones to compare with.
+
+| Rate | Served | Median | Worst p99 | Longest | Timed out (payee in time) | Unfinished | Resends | CPU | All cores | Stolen |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1,000 | 1,000 | 315 | 788 | 1,433 | 0 | 0 | 648 | 7.8, 5.6 | 19.6 | 5.9 |
+| 1,800 | 1,802 | 381 | 1,202 | 1,562 | 0 | 0 | 9,514 | 5.4, 3.8 | 22.4 | 3.2 |
+| 1,800 | 1,801 | 336 | 914 | 1,299 | 0 | 0 | 8,573 | 5.5, 3.8 | 22.8 | 2.4 |
+| 5,000, where no view ended | 2,941 | 1,810 | 79,495 | 80,121 | 11,665 (1,439) | 105,960 | 154,137 | 4.0, 2.7 | 25.2 | 1.9 |
+| 5,000 | 2,588 | 3,234 | 79,561 | 80,136 | 12,050 (1,315) | 124,924 | 153,807 | 4.3, 2.8 | 23.9 | 3.9 |
+
+- The machine was not quiet, so a comparison should run both builds in turn. The one quiet run at 1,000 had a median of 262.
+- The knee is probably between 1,800 and 3,000 a second, since an overloaded run serves 2,600 to 3,100. A rate of 2,500 was not run again.
+- Every run failed. At 1,000 and 1,800 the warm-up still had 186, 5,695 and 5,290 time-outs, nearly all `too_late_to_ask` after a 429. Their number depends on the bound on resends too.
+- In a collapse the p99 is only the age of what was refused and never ended. Compare the rate served instead.
+- Files and a killed writer have not been measured on a machine of their own.
