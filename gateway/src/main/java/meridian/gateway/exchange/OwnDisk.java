@@ -2,9 +2,11 @@ package meridian.gateway.exchange;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +30,11 @@ final class OwnDisk implements Spool.Disk {
 
     private static final Duration LOOK = Duration.ofSeconds(1);
 
+    /// How much older than the last message a member's last block may be. Even an idle ledger has one each second.
+    private static final Duration LAG = Duration.ofSeconds(3);
+
+    private static final long NEVER = 0;
+
     /// @param alike those that another process may give to the same disk
     private record Names(long own, Set<Long> alike) {
         static final Names NONE = new Names(Spool.UNNAMED, Set.of());
@@ -38,7 +45,7 @@ final class OwnDisk implements Spool.Disk {
     private final Hash ledger;
     private final Supplier<List<String>> members;
     private long nextLookNanos = System.nanoTime();
-    private boolean holdsLedger;
+    private long quorumWroteMs = NEVER;
     private boolean hasWarned;
     private @Nullable Names names;
 
@@ -50,18 +57,26 @@ final class OwnDisk implements Spool.Disk {
         this.members = members;
     }
 
-    /// Whether it is set to be a [sandbox][SandboxFile]'s, and a quorum's settings still put its blocks on it. Its loss
+    /// Whether it is set to be a [sandbox][SandboxFile]'s, and a quorum still writes its blocks to it. Its loss
     /// then takes a payment along with its message, so no second disk is owed.
     synchronized boolean holdsLedger() {
         if (System.nanoTime() - nextLookNanos >= 0) {
             Map<String, Path> folders = sandboxNodes();
             List<String> all = members.get();
-            long here =
-                    all.stream().filter(name -> hasBlocks(folders.get(name))).count();
-            holdsLedger = here >= Committee.quorumOf(all.size());
+            quorumWroteMs = all.stream()
+                    .map(name -> lastBlockMs(folders.get(name)))
+                    .sorted(Comparator.reverseOrder())
+                    .skip(Committee.quorumOf(all.size()) - 1)
+                    .findFirst()
+                    .orElse(NEVER);
             nextLookNanos = System.nanoTime() + LOOK.toNanos();
         }
-        return holdsLedger;
+        try {
+            // A folder that a member has left behind, or a copy of one, takes no more blocks.
+            return quorumWroteMs != NEVER && quorumWroteMs >= lastChangeMs(data, "letters.*") - LAG.toMillis();
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     @Override
@@ -104,13 +119,24 @@ final class OwnDisk implements Spool.Disk {
         }
     }
 
-    private boolean hasBlocks(@Nullable Path folder) {
+    /// When a member with this data folder last wrote a block to this disk.
+    private long lastBlockMs(@Nullable Path folder) {
+        if (folder == null || !Files.exists(folder.resolve("ledger-" + ledger))) return NEVER;
+        Path blocks = folder.resolve("blocks");
         try {
-            return folder != null
-                    && Files.exists(folder.resolve("ledger-" + ledger))
-                    && Disks.numberOf(folder.resolve("blocks")) == Disks.numberOf(data);
+            if (Disks.numberOf(blocks) != Disks.numberOf(data)) return NEVER;
+            return Math.max(blocks.toFile().lastModified(), lastChangeMs(blocks, "*"));
         } catch (IOException _) {
-            return false;
+            return NEVER;
         }
+    }
+
+    /// By the disk's clock, so that no process's own can mislead.
+    private static long lastChangeMs(Path folder, String glob) throws IOException {
+        long last = NEVER;
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, glob)) {
+            for (Path file : files) last = Math.max(last, file.toFile().lastModified());
+        }
+        return last;
     }
 }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,33 @@ class OwnDiskTest {
         Files.createDirectory(blocksOf("c", LEDGER));
         setData("c", "elsewhere");
         assertFalse(diskOf("gateway").holdsLedger());
+    }
+
+    /// As after a move, or in a copy of the whole sandbox.
+    @Test
+    void norOneThatIsLeftBehindWithItsSettings() throws IOException {
+        Path blocks = Files.createDirectory(blocksOf("c", LEDGER));
+        Path segment = Files.createFile(blocks.resolve("1.seg"));
+        Path letters = Files.createDirectories(sandbox.resolve("gateway/data/B01/letters.1-B01"));
+        FileTime first = Files.getLastModifiedTime(sandbox.resolve("a/data/blocks"));
+        Files.setLastModifiedTime(letters, first);
+        var earlier = FileTime.from(first.toInstant().minusSeconds(60));
+        Files.setLastModifiedTime(blocks, earlier);
+        assertTrue(diskOf("gateway").holdsLedger());
+
+        Files.setLastModifiedTime(segment, earlier);
+        assertFalse(diskOf("gateway").holdsLedger());
+    }
+
+    @Test
+    void whatHeldForAnOldMessageDoesNotHoldForTheNext() throws IOException {
+        var moved = Files.getLastModifiedTime(Files.createDirectory(blocksOf("c", LEDGER)));
+        OwnDisk disk = diskOf("gateway");
+        assertTrue(disk.holdsLedger());
+
+        Path letters = Files.createDirectories(sandbox.resolve("gateway/data/B01/letters.1-B01"));
+        Files.setLastModifiedTime(letters, FileTime.from(moved.toInstant().plusSeconds(60)));
+        assertFalse(disk.holdsLedger());
     }
 
     @Test
