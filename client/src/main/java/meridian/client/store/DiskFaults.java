@@ -46,6 +46,11 @@ public final class DiskFaults {
         return message.contains(MISSING_FILE) || (read.find() && isLost(Path.of(read.group(1))));
     }
 
+    /// Whether the disk gave no bytes, and not wrong ones.
+    public static boolean isFailedRead(RocksDBException failure) {
+        return FAILED_READ.matcher(String.valueOf(failure.getMessage())).find();
+    }
+
     /// The bytes of a small file, for its reader to check. There are none if it is missing or has a bad sector.
     ///
     /// @throws IOException if the error may pass

@@ -3,6 +3,8 @@ package meridian.client.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -19,6 +21,7 @@ public final class RocksLogs {
     private static final int LENGTH_AT = 4;
     private static final int TYPE_AT = 6;
     private static final int HEADER_BYTES = 7;
+    private static final byte WHOLE_RECORD = 1;
     private static final Set<Integer> RECYCLED_TYPES = Set.of(5, 6, 7, 8, 11, 131);
 
     private RocksLogs() {}
@@ -53,6 +56,32 @@ public final class RocksLogs {
             throw failure(Status.Code.IOError, "While reading: " + log + ": " + e);
         }
         return false;
+    }
+
+    /// Copies a log so that RocksDB can read all that is sound in it, and says whether every block could be read. What
+    /// follows a wrong type, a hole or a bad sector in its block becomes one record that fails its checksum.
+    public static boolean copySoundParts(Path log, Path copy) throws IOException {
+        boolean isRead = true;
+        try (var in = FileChannel.open(log);
+                var out = Files.newOutputStream(copy)) {
+            for (long start = 0, end = in.size(); start < end; start += BLOCK_BYTES) {
+                int size = (int) Math.min(BLOCK_BYTES, end - start);
+                var block = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+                try {
+                    Channels.newInputStream(in.position(start)).readNBytes(block.array(), 0, size);
+                } catch (IOException _) {
+                    isRead = false;
+                }
+                for (int at = 0; at + HEADER_BYTES <= size; at += HEADER_BYTES + block.getChar(at + LENGTH_AT)) {
+                    int type = Byte.toUnsignedInt(block.get(at + TYPE_AT));
+                    if (type == 0 || RECYCLED_TYPES.contains(type))
+                        block.putChar(at + LENGTH_AT, (char) (size - at - HEADER_BYTES))
+                                .put(at + TYPE_AT, WHOLE_RECORD);
+                }
+                out.write(block.array());
+            }
+        }
+        return isRead;
     }
 
     static RocksDBException failure(Status.Code code, String message) {

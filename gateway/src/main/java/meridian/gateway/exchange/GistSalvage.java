@@ -54,23 +54,40 @@ record GistSalvage(Path index, Options options) {
         return aside().resolve(Files.getAttribute(file, "unix:ino") + "-" + file.getFileName());
     }
 
-    /// Call it whenever the index has been opened.
-    void bringInto(RocksDB next) throws IOException, RocksDBException {
-        if (Files.notExists(aside())) return;
-        for (Path file : filesIn(aside(), "*.{sst,log}")) {
-            if (isStillInUse(file)) continue;
-            try {
-                if (file.toString().endsWith(".log")) copyFromLog(file, next);
-                else copyFromTable(file, next);
-            } catch (RocksDBException e) {
-                if (!DiskFaults.isDamage(e)) throw e;
-                LOG.log(Level.ERROR, "the parties of some offers may be lost with " + file + ": " + e.getMessage());
-            }
+    /// Call it whenever the index has been opened. It says whether all is done. If not, a file could not be read, and
+    /// stays for the next call, since nothing shows whether that will pass.
+    boolean bringInto(RocksDB next) throws IOException, RocksDBException {
+        if (Files.notExists(aside())) return true;
+        var unread = new ArrayList<Path>();
+        List<Path> files = filesIn(aside(), "*.{sst,log}");
+        for (Path file : files) {
+            if (!isStillInUse(file) && !copyFrom(file, next)) unread.add(file);
         }
         try (var waiting = new FlushOptions()) {
             next.flush(waiting);
         }
-        DurableFiles.deleteTree(aside());
+        if (unread.isEmpty()) {
+            DurableFiles.deleteTree(aside());
+            return true;
+        }
+        LOG.log(Level.ERROR, "the parties of some offers are missing until these can be read: " + unread);
+        for (Path file : files) {
+            if (!unread.contains(file)) Files.delete(file);
+        }
+        return false;
+    }
+
+    /// Whether another try could give no more.
+    private boolean copyFrom(Path file, RocksDB next) throws IOException, RocksDBException {
+        if (file.toString().endsWith(".log")) return copyFromLog(file, next);
+        try {
+            copyFromTable(file, next);
+        } catch (RocksDBException e) {
+            if (!DiskFaults.isDamage(e)) throw e;
+            if (DiskFaults.isFailedRead(e)) return false;
+            LOG.log(Level.ERROR, "the parties of some offers may be lost with " + file + ": " + e.getMessage());
+        }
+        return true;
     }
 
     private boolean isStillInUse(Path held) throws IOException {
@@ -83,13 +100,14 @@ record GistSalvage(Path index, Options options) {
     }
 
     /// Only a database can read a log, and an empty one turns it into a table.
-    private void copyFromLog(Path log, RocksDB next) throws IOException, RocksDBException {
+    private boolean copyFromLog(Path log, RocksDB next) throws IOException, RocksDBException {
         Path scratch = aside().resolve("replay");
         DurableFiles.deleteTree(scratch);
         RocksDB.open(options, scratch.toString()).close();
-        Files.write(scratch.resolve(LATE_LOG), DiskFaults.read(log));
-        RocksDB.open(options, RocksLogs.checked(scratch)).close();
+        boolean isRead = RocksLogs.copySoundParts(log, scratch.resolve(LATE_LOG));
+        RocksDB.open(options, scratch.toString()).close();
         for (Path table : filesIn(scratch, "*.sst")) copyFromTable(table, next);
+        return isRead;
     }
 
     /// Reading stops at a damaged block, so what lies behind it is read from the other end.
@@ -103,6 +121,7 @@ record GistSalvage(Path index, Options options) {
             } catch (RocksDBException e) {
                 try (SstFileReaderIterator rows = reader.newIterator(checked)) {
                     for (rows.seekToLast(); rows.isValid(); rows.prev()) copy(rows, next);
+                    if (!DiskFaults.isFailedRead(e)) rows.status();
                 }
                 throw e;
             }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,6 +50,9 @@ final class RocksFates implements FateStore {
     private static final long WRITE_BUFFER_BYTES = 4 << 20;
     private static final int FILTER_BITS_PER_KEY = 10;
 
+    /// A bad sector can hold up each read for seconds.
+    private static final Duration SALVAGE_PAUSE = Duration.ofSeconds(30);
+
     static {
         RocksDB.loadLibrary();
     }
@@ -74,12 +78,14 @@ final class RocksFates implements FateStore {
     private final GistSalvage salvage;
     private @Nullable RocksDB db;
     private boolean isChecked;
+    private boolean isSalvaged;
+    private long nextSalvageNanos = System.nanoTime();
 
     /// Once it is set, every use fails. Its reader is ahead of what the next opening will find.
     private @Nullable String failure;
 
     private interface Access<T> {
-        T on(RocksDB db) throws RocksDBException;
+        T on(RocksDB db) throws RocksDBException, IOException;
     }
 
     /// It opens at its first use.
@@ -174,7 +180,11 @@ final class RocksFates implements FateStore {
 
     @Override
     public Optional<Gist> gistOf(Ticket.Ref offer) {
-        return read(gistKeyOf(offer), in -> Optional.of(Gist.read(in)), Optional.empty());
+        Optional<Gist> found = read(gistKeyOf(offer), in -> Optional.of(Gist.read(in)), Optional.empty());
+        if (found.isPresent() || isSalvaged || System.nanoTime() - nextSalvageNanos < 0) return found;
+        isSalvaged = access(salvage::bringInto);
+        nextSalvageNanos = System.nanoTime() + SALVAGE_PAUSE.toNanos();
+        return gistOf(offer);
     }
 
     @Override
@@ -297,7 +307,7 @@ final class RocksFates implements FateStore {
         RocksDB opened = RocksDB.open(options, RocksLogs.checked(folder));
         db = opened;
         RocksOwner.require(opened, folder);
-        salvage.bringInto(opened);
+        isSalvaged = salvage.bringInto(opened);
         isChecked = Arrays.equals(opened.get(POSITION), opened.get(CHECKED));
         return opened;
     }

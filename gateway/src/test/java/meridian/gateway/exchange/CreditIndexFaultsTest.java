@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -25,6 +26,7 @@ import meridian.transport.Harms;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// The parties of offers are in the index of credits, and no feed can give them again.
@@ -78,16 +80,46 @@ class CreditIndexFaultsTest {
         }
     }
 
+    /// A folder opens like a file, and then fails each read. That looks like a bad sector for as long as it lasts.
+    @ParameterizedTest
+    @CsvSource({".sst,false", ".sst,true", ".log,false", ".log,true"})
+    void aFileThatCannotBeReadForAWhileCostsNoParties(String kind, boolean restarts) throws IOException {
+        Path killed = killedWith(10, 20);
+        Path file = filesIn(killed, kind).getFirst();
+        Path away = Files.move(file, dir.resolve("away"));
+        Path target = Files.createDirectory(dir.resolve("target"));
+        Files.createSymbolicLink(file, target);
+        try (var store = new RocksFates(killed)) {
+            assertThrows(UnavailableException.class, store::position);
+        }
+        try (var store = new RocksFates(killed)) {
+            assertEquals(Position.START, store.position());
+            Files.move(away, target, REPLACE_EXISTING);
+            if (!restarts) assertEquals(20, countGists(store, 20));
+        }
+
+        assertEquals(20, gistsIn(killed, 20));
+        assertFalse(Files.exists(killed.resolve("salvage")));
+    }
+
+    @Test
+    void aZeroedSectorOfTheLogCostsOnlyThePartiesInItsBlock() throws IOException {
+        int count = 5000;
+        Path killed = killedWith(1, count);
+        Path log = filesIn(killed, ".log").getFirst();
+        byte[] bytes = Files.readAllBytes(log);
+        Arrays.fill(bytes, 60 << 10, 64 << 10, (byte) 0);
+        Files.write(log, bytes);
+
+        int kept = gistsIn(killed, count);
+        assertTrue(kept > count - 100 && kept < count, kept + " are kept");
+    }
+
     /// The first ten are in a table, and the others only in the log of a process that was killed.
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void harmToOtherFilesCostsNoParties(long seed) throws IOException {
-        keep(0, 10);
-        Path killed = dir.resolve("killed").resolve(index.getFileName());
-        try (var store = new RocksFates(index)) {
-            for (int i = 10; i < 20; i++) store.keepGist(offer(i), GIST);
-            Harms.copy(index, killed);
-        }
+        Path killed = killedWith(10, 20);
         var holders = new ArrayList<>(filesIn(killed, ".sst"));
         holders.addAll(filesIn(killed, ".log"));
         new Harms(seed, killed, List.of(index)).checkEach(dir.resolve("scratch"), harmed -> {
@@ -143,6 +175,17 @@ class CreditIndexFaultsTest {
         }
     }
 
+    /// The index as a kill leaves it, with some gists in a table and the rest in the log.
+    private Path killedWith(int inTable, int count) throws IOException {
+        keep(0, inTable);
+        Path killed = dir.resolve("killed").resolve(index.getFileName());
+        try (var store = new RocksFates(index)) {
+            for (int i = inTable; i < count; i++) store.keepGist(offer(i), GIST);
+            Harms.copy(index, killed);
+        }
+        return killed;
+    }
+
     /// One life may find the damage, and the next must work.
     private static int gistsIn(Path folder, int count) {
         try {
@@ -154,10 +197,14 @@ class CreditIndexFaultsTest {
 
     private static int countGists(Path folder, int count) {
         try (var store = new RocksFates(folder)) {
-            return (int) IntStream.range(0, count)
-                    .filter(i -> store.gistOf(offer(i)).filter(GIST::equals).isPresent())
-                    .count();
+            return countGists(store, count);
         }
+    }
+
+    private static int countGists(FateStore store, int count) {
+        return (int) IntStream.range(0, count)
+                .filter(i -> store.gistOf(offer(i)).filter(GIST::equals).isPresent())
+                .count();
     }
 
     private static List<Path> filesIn(Path folder, String kind) throws IOException {
