@@ -19,6 +19,6 @@
 
 **Wrong guesses.** RocksDB's own `Corruption` was not enough to go by. It reports a table that it cannot open under that code. It takes a `CURRENT` that it may not open for none, and begins anew. With a list of files that is cut short it deletes the tables that it has forgotten, so they are held by hard links while it opens.
 
-**Left.** The parties in a damaged block are lost, as they are with the whole disk. A return that needs them stays `PDNG`. A gateway with a new data folder cannot know that it had another, so its inbox still begins ten minutes back.
+**Left.** The parties in a damaged block are lost, as they are with the whole disk. A return that needs them stays `PDNG`. [Later tests](marks-that-hid-credits.md) changed what a gateway with no mark does.
 
 **Test.** `CreditIndexFaultsTest`, `ShelvedLettersTest`, `InboxMarkTest`, `RocksStoreTest`, `UnreadableIndexTest`, `DamagedSpoolTest` and `GatewayDiskFaultsApiTest`.

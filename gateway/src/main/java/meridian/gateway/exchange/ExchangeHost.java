@@ -101,6 +101,13 @@ public final class ExchangeHost implements AutoCloseable {
             var _ = exchange();
         }
         planRestore(LetterShelf.CALLERS);
+        IN_A_MINUTE.execute(this::keepMarkShelved);
+    }
+
+    private void keepMarkShelved() {
+        if (isClosed) return;
+        spool.shelveMark();
+        IN_A_MINUTE.execute(this::keepMarkShelved);
     }
 
     private boolean mayHaveErrands() {

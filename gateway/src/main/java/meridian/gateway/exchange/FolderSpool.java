@@ -21,12 +21,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.store.Chores;
-import meridian.client.store.DiskFaults;
-import meridian.protocol.crypto.Sha256;
-import meridian.protocol.wire.MalformedException;
-import meridian.protocol.wire.Reader;
-import meridian.protocol.wire.Writable;
-import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +41,7 @@ final class FolderSpool implements Spool {
     private final List<Chores> writers = Stream.generate(Chores::new).limit(8).toList();
 
     private final Path folder;
-    private final List<Path> markFiles;
+    private final InboxMark mark;
     private final LetterShelf shelf;
     private final Consumer<Side> runOut;
     private final IntPredicate isNeighbour;
@@ -57,7 +51,7 @@ final class FolderSpool implements Spool {
     FolderSpool(
             Path folder, Path markFile, LetterShelf shelf, Consumer<Side> runOut, IntPredicate isNeighbour, Disk disk) {
         this.folder = folder;
-        markFiles = List.of(markFile, markFile.resolveSibling("copy-of-" + markFile.getFileName()));
+        mark = new InboxMark(markFile, shelf);
         this.shelf = shelf;
         this.runOut = runOut;
         this.isNeighbour = isNeighbour;
@@ -231,38 +225,22 @@ final class FolderSpool implements Spool {
 
     @Override
     public @Nullable Mark mark() {
-        if (markFiles.stream().allMatch(Files::notExists)) return null;
-        for (Path file : markFiles) {
-            try {
-                byte[] stored = DiskFaults.read(file);
-                var in = new Reader(stored);
-                var mark = new Mark(Math.max(1, in.u64()), in.u32(), in.u32());
-                MalformedException.require(Arrays.equals(stored, encode(mark)), "wrong checksum");
-                return mark;
-            } catch (MalformedException _) {
-                LOG.log(Level.WARNING, file + " is damaged or missing");
-            } catch (IOException e) {
-                throw new UncheckedIOException("cannot read " + file, e);
-            }
-        }
-        LOG.log(Level.ERROR, "no copy of " + markFiles.getFirst() + " is sound, so the inbox tells every credit again");
-        return Mark.ALL_OWED;
+        return mark.read();
     }
 
     @Override
-    public CompletableFuture<Boolean> putMark(Mark mark) {
-        return CompletableFuture.supplyAsync(
-                () -> markFiles.stream().allMatch(file -> write(file, encode(mark))), writers.getFirst());
+    public CompletableFuture<Boolean> putMark(Mark next) {
+        return CompletableFuture.supplyAsync(() -> mark.write(next), writers.getFirst());
     }
 
-    private static byte[] encode(Mark mark) {
-        Writable place = out -> out.u64(mark.height()).u32(mark.index()).u32(mark.restarts());
-        return new Writer().put(place).put(Sha256.of("inbox-mark/1", place)).toBytes();
+    /// See [InboxMark#shelve].
+    void shelveMark() {
+        mark.shelve();
     }
 
     private boolean write(Path file, byte[] content) {
         try {
-            if (file.startsWith(folder) && !Files.exists(folder)) SecretFiles.createFolder(folder);
+            if (!Files.exists(folder)) SecretFiles.createFolder(folder);
             DurableFiles.replace(file, content);
             return true;
         } catch (IOException e) {

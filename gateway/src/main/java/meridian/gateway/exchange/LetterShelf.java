@@ -6,9 +6,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.io.ByteArrayInputStream;
 import java.lang.System.Logger.Level;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -20,17 +23,21 @@ import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import meridian.client.post.Letter;
 import meridian.gateway.exchange.Spool.Item;
+import meridian.gateway.exchange.Spool.Mark;
 import meridian.gateway.iso.SaltKeys;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.port.ObjectStore;
 import meridian.protocol.port.ObjectStoreException;
+import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
-/// One bank's copies of messages in the backup store, for those whose sender and receiver share a disk. The store is
-/// not trusted, so they are encrypted. Any thread may call it.
+/// One bank's copies of messages in the backup store, for those whose sender and receiver share a disk, and of its
+/// inbox's mark. The store is not trusted, so they are sealed. Any thread may call it.
 final class LetterShelf {
     private static final System.Logger LOG = System.getLogger(LetterShelf.class.getName());
     private static final int TAG_BYTES = 16;
+    private static final String MARK = ".mark";
+    private static final int MOST_MARK_BYTES = 256;
 
     /// A name holds the hash of its letter, and has a key of its own. So no key encrypts two texts.
     private static final GCMParameterSpec NONCE = new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[12]);
@@ -122,10 +129,39 @@ final class LetterShelf {
         }
     }
 
+    /// The inbox's mark, if the store has one that a gateway of this bank has sealed. It blocks.
+    Optional<Mark> mark() {
+        try {
+            byte[] stored = store.get(folder + MARK, 0, MOST_MARK_BYTES);
+            if (stored == null) return Optional.empty();
+            return Mark.atStartOf(stored)
+                    .filter(mark -> sealed(mark).stream().anyMatch(form -> Arrays.equals(form, stored)));
+        } catch (ObjectStoreException e) {
+            report("read", e);
+            return Optional.empty();
+        }
+    }
+
+    /// It blocks, and says whether the store has it.
+    boolean putMark(Mark mark) {
+        return put(folder + MARK, sealed(mark).getFirst());
+    }
+
+    /// Under each secret. The key of a name that no letter has can only be made by this bank, so it serves as a seal.
+    private List<byte[]> sealed(Mark mark) {
+        String name = folder + MARK + "/" + HexFormat.of().formatHex(mark.encoded());
+        return keys.keysOfCopy(name).stream()
+                .map(seal -> new Writer().put(mark).put(seal).toBytes())
+                .toList();
+    }
+
     private boolean write(Item item, byte[] letter) {
         String name = nameOf(item);
-        byte[] sealed =
-                requireNonNull(run(Cipher.ENCRYPT_MODE, keys.keysOfCopy(name).getFirst(), letter));
+        Hash key = keys.keysOfCopy(name).getFirst();
+        return put(name, requireNonNull(run(Cipher.ENCRYPT_MODE, key, letter)));
+    }
+
+    private boolean put(String name, byte[] sealed) {
         try {
             store.put(name, sealed.length, () -> new ByteArrayInputStream(sealed));
             return true;

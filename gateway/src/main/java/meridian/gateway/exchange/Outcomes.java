@@ -17,8 +17,8 @@ import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
 
 /// The outcomes that the bank's system has not acknowledged. The feed has every credit, so none need be stored: a
-/// *mark*
-/// on disk says below which place all were acknowledged, and those that memory lacks are read again. A rejection that a
+/// *mark* on disk says below which place all were acknowledged, and those that memory lacks are read again. A rejection
+/// that a
 /// restart has lost is found by its ticket. It belongs to the exchange's loop.
 final class Outcomes {
     private static final int MOST_HELD = 50_000;
@@ -29,9 +29,6 @@ final class Outcomes {
 
     /// So many rejections are held however full the heap is.
     private static final int LEAST_REJECTIONS = 4096;
-
-    /// A gateway with no mark tells of the credits of this much time before, of which another may not have told.
-    private static final long RETOLD_MS = Duration.ofMinutes(10).toMillis();
 
     private static final Duration TICK = Duration.ofSeconds(1);
 
@@ -68,9 +65,7 @@ final class Outcomes {
     private final Predicate<FeedEntry> isTold;
     private final NavigableSet<Place> heldCredits = new TreeSet<>();
     private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
-    /// Null until the feed has been read to where a gateway with no mark begins.
-    private @Nullable Place firstOwed;
-
+    private Place firstOwed = new Place(1, 0);
     private Place unread = new Place(1, 0);
     private Spool.@Nullable Mark mark;
     private CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
@@ -94,13 +89,10 @@ final class Outcomes {
     void start(long height) {
         unread = new Place(height, 0);
         mark = spool.mark();
-        // An index that has read a part of the feed has had a mark, so that is lost.
-        Spool.Mark owed = mark == null && height > 1 ? Spool.Mark.ALL_OWED : mark;
-        if (owed != null) {
-            var replaced = new Place(lineage.firstReplacedSince(owed.restarts()), 0);
-            firstOwed = earlier(new Place(owed.height(), owed.index()), replaced);
-            if (firstOwed.isBefore(unread)) gaps.add(new Gap(firstOwed, unread));
-        }
+        Spool.Mark owed = mark == null ? Spool.Mark.ALL_OWED : mark;
+        var replaced = new Place(lineage.firstReplacedSince(owed.restarts()), 0);
+        firstOwed = earlier(new Place(owed.height(), owed.index()), replaced);
+        if (firstOwed.isBefore(unread)) gaps.add(new Gap(firstOwed, unread));
         refill();
         loop.every(TICK, () -> {
             refill();
@@ -110,10 +102,9 @@ final class Outcomes {
         });
     }
 
-    /// The next page, which ends at this ledger time, is about to be read.
+    /// A page is about to be read. With a mark on disk, the next life need not ask the backup store for one.
     void reading(long timeMs) {
-        if (firstOwed != null || timeMs < gateway.agents().timeMillis() - RETOLD_MS) return;
-        firstOwed = unread;
+        if (mark != null) return;
         var _ = saveMark();
     }
 
@@ -123,7 +114,7 @@ final class Outcomes {
 
     /// Of a credit in the page that is being read.
     boolean isOwed(Fate credit) {
-        return firstOwed != null && !Place.of(credit).isBefore(firstOwed);
+        return !Place.of(credit).isBefore(firstOwed);
     }
 
     /// Whether the system has left so many rejections unacknowledged that it must be shown no new offer.
@@ -151,7 +142,6 @@ final class Outcomes {
     }
 
     CompletableFuture<?> saveMark() {
-        if (firstOwed == null) return saving;
         Place lowest = unread.isBefore(firstOwed) ? firstOwed : unread;
         if (!gaps.isEmpty()) lowest = earlier(lowest, gaps.getFirst().from);
         if (!heldCredits.isEmpty()) lowest = earlier(lowest, heldCredits.first());

@@ -1,7 +1,13 @@
 package meridian.gateway.exchange;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
+import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps the messages that need no verdict through a restart, at both gateways, until a bank's system has taken them.
@@ -27,8 +33,28 @@ public interface Spool {
     }
 
     /// The place in the feed below which the bank's system has acknowledged every credit.
-    record Mark(long height, int index, int restarts) {
+    record Mark(long height, int index, int restarts) implements Writable {
         static final Mark ALL_OWED = new Mark(1, 0, 0);
+
+        /// A ceremony can take back the heights of earlier restarts.
+        static final Comparator<Mark> ORDER = Comparator.comparingInt(Mark::restarts)
+                .thenComparingLong(Mark::height)
+                .thenComparingInt(Mark::index);
+
+        /// Its caller checks what follows it.
+        static Optional<Mark> atStartOf(byte[] stored) {
+            try {
+                var in = new Reader(stored);
+                return Optional.of(new Mark(Math.max(1, in.u64()), in.u32(), in.u32()));
+            } catch (MalformedException _) {
+                return Optional.empty();
+            }
+        }
+
+        @Override
+        public void write(Writer out) {
+            out.u64(height).u32(index).u32(restarts);
+        }
     }
 
     /// What other processes call the disk of a spool.

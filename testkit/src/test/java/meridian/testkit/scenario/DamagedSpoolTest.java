@@ -1,12 +1,16 @@
 package meridian.testkit.scenario;
 
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.UUID;
 import meridian.gateway.exchange.Spool;
 import meridian.gateway.iso.Verdict;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimSpool;
@@ -36,6 +40,28 @@ class DamagedSpoolTest {
         assertEquals(List.of("camt.056"), banks.take(payee));
         banks.consortium.runFor(ofSeconds(5));
         assertEquals(0, spool.size());
+    }
+
+    @Test
+    void aGatewayThatHasLostEverythingOwesEveryCreditHoweverOld() {
+        banks.systems.judge(payee, banks.offered(5), "");
+        banks.consortium.await("the payment", () -> banks.systems.agreement().isPaid(Correspondents.offerOf(5)));
+        payee.kill();
+        payee.wipe();
+        // A page of the feed has the time of its end, so it must end well before the present.
+        for (int i = 0; i < 3; i++) {
+            for (int n = 0; n < 5000; n++) {
+                var _ = banks.consortium
+                        .bank(2)
+                        .submit(new Operation.Transfer(
+                                new UUID(i + 1, n), new AccountId(2, 0), new AccountId(PAYEE, 0), 1));
+            }
+            banks.consortium.runFor(ofSeconds(2));
+        }
+        banks.consortium.hosts().forEach(host -> host.setClockError(ofDays(1)));
+        banks.restart(payee);
+
+        assertEquals(List.of("ACSC 5"), banks.take(payee));
     }
 
     @Test
