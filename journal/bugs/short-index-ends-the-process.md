@@ -8,6 +8,8 @@
 
 An index that could not even be opened, such as another user's, still kept the gateway from starting and failed every reload. It is now built anew too.
 
-**Cost.** Two system calls for each search of a large directory.
+Each reload also opened four more handles until the next collection: 404 after 100 reloads. An index that has not changed now keeps its handles.
 
-**Tests.** `DirectoryTest.anIndexThatIsEmptiedInUseFailsItsSearchesAndNotTheProcess` and `anIndexThatCannotBeOpenedIsBuiltAnew`.
+**Cost.** Two system calls for each search of a large directory. Among 3 million rows in the page cache, a search took 2.8 to 2.9 µs of CPU against 1.1 to 1.2 with the mapping, in one run of each.
+
+**Tests.** `DirectoryTest.anIndexThatIsEmptiedInUseFailsItsSearchesAndNotTheProcess`, `anIndexThatCannotBeOpenedIsBuiltAnew` and `aReloadOpensNoMoreFilesForAnIndexThatHasNotChanged`.

@@ -100,17 +100,13 @@ record DirectoryIndex(Path file, boolean isChanges, Path spareFolder) {
     }
 
     /// Null if there is no such index, or it is damaged, or not of the file as that is now.
-    private @Nullable DirectoryRows opened(Path index) throws IOException {
-        SharedFile opened = null;
-        DirectoryRows rows = null;
+    private @Nullable DirectoryRows opened(Path index) {
         try {
-            opened = new SharedFile(index);
-            rows = rowsIn(opened);
+            return rowsIn(SharedFile.of(index));
         } catch (IOException _) {
             // What cannot be opened or read is built anew, like any other damage.
+            return null;
         }
-        if (rows == null && opened != null) opened.close();
-        return rows;
     }
 
     private @Nullable DirectoryRows rowsIn(SharedFile index) throws IOException {

@@ -17,6 +17,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import meridian.client.UnavailableException;
 import meridian.gateway.json.Invalid;
@@ -192,6 +193,27 @@ class DirectoryTest {
         Files.write(index, new byte[0]);
         assertThrows(UnavailableException.class, () -> inUse.accountWithIban(IBAN));
         assertEquals(new AccountId(1, 7), Directory.read(file, roster).accountWithIban(IBAN));
+    }
+
+    @Test
+    void aReloadOpensNoMoreFilesForAnIndexThatHasNotChanged() throws IOException {
+        var directory = DirectoryFile.open(file, index.resolveSibling("data"), roster);
+        var inUse = new ArrayList<>(List.of(directory.reload(roster)));
+        long before = handlesOfTheIndex();
+        for (int i = 0; i < 20; i++) inUse.add(directory.reload(roster));
+
+        assertEquals(before, handlesOfTheIndex());
+        for (Directory each : inUse) assertEquals(new AccountId(1, 7), each.accountWithIban(IBAN));
+    }
+
+    private long handlesOfTheIndex() throws IOException {
+        long count = 0;
+        try (var handles = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+            for (Path handle : handles) {
+                if (handle.toFile().getCanonicalFile().equals(index.toRealPath().toFile())) count++;
+            }
+        }
+        return count;
     }
 
     /// A socket stands for another user's file, since tests may run as root, who can open that.
