@@ -20,6 +20,15 @@ In the longest, the writer stopped 8 s after its spare had begun to listen. That
 
 **The likely cause** is the same. [The manual](../../docs/upgrading.md) says to let a spare warm up for half a minute before its writer is replaced. The drill's small size, which CI runs, does not wait. All banks then move to code that has yet to be compiled, and on busy cores their resends come faster than it serves them. In the same run the first calls to a cold 4.0.0 waited 13 s, with no upgrade at all.
 
+**It takes no upgrade.** A second run, as starved, had 5.0.0 alone, and stopped the writer's process six times. By turns the spare had just started, or had had half a minute.
+
+| The spare | Longest wait in each stop |
+|---|---|
+| Had just started | 3.5, 3.5 and 19.9 s |
+| Had had 30 s | 3.2, 3.5 and 1.1 s |
+
+That fits a rare long wait among short ones, but three stops of each kind do not show that warming up prevents it. The first calls of that run, to a cluster that was cold throughout, waited 41 s. A third run, of today's drill on eight busy cores, failed before its first upgrade, because a cold 5.0.0 answered a single transfer with 429.
+
 **What changed.** The drill now prints its longest wait's bank, call and step, every attempt with its answer, and what the processes logged meanwhile. Its timing and its limit are as they were.
 
 **Still open.** A cold gateway on starved cores keeps banks waiting. The simulator has no compiler to wait for, so this was not tried there.
