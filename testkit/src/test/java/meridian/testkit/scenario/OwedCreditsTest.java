@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static meridian.testkit.scenario.Correspondents.LONG;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Payment;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class OwedCreditsTest {
     private static final int BEYOND_THE_TRAY = 52_000;
     private static final int AT_ONCE = 2000;
+    private static final Duration WAIT_FOR_A_MESSAGE = ofSeconds(12);
 
     /// The transfers borrow the seal of an accepted one, which spares their offers.
     @Test
@@ -36,8 +39,14 @@ class OwedCreditsTest {
             }
             consortium.within(LONG).awaitAnswers(payments);
         }
-        consortium.runFor(ofSeconds(2));
+        // Each has the seal of a pacs.009, so it first waits for its message: those in the tray, and then the rest.
+        consortium.runFor(WAIT_FOR_A_MESSAGE);
+        int told = banks.take(banks.payee).size();
+        consortium.runFor(WAIT_FOR_A_MESSAGE);
+        told += banks.take(banks.payee).size();
 
-        assertEquals(BEYOND_THE_TRAY, banks.take(banks.payee).size());
+        assertEquals(BEYOND_THE_TRAY, told);
+        consortium.runFor(WAIT_FOR_A_MESSAGE);
+        assertEquals(List.of(), banks.take(banks.payee));
     }
 }

@@ -28,7 +28,11 @@ class ResentBulksTest {
     @CsvSource({"'', ACSC", "AC04, RJCT"})
     void aFinalStatusIsGivenAgainThoughNoNodeAnswersAnyQuestion(String code, String status) {
         settle(1, code);
-        var _ = banks.consortium.network().hold(each -> each.carries(ClientMessage.Query.class));
+        // A gateway that keeps the promise asks nothing.
+        var _ = banks.consortium
+                .network()
+                .hold(each -> each.carries(ClientMessage.Query.class))
+                .mayMiss();
 
         Verdict again = banks.<Pacs002.Entry>await(then ->
                         banks.systems.send(banks.payer, Correspondents.offerOf(1), xmlOf(1), ofMillis(100), then))
