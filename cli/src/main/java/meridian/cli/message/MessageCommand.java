@@ -27,6 +27,7 @@ import meridian.cli.payment.OutputFiles;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Drafts;
 import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.NotTaken;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Posted;
 import meridian.gateway.sdk.InboxMessage;
@@ -118,6 +119,7 @@ public final class MessageCommand extends CommandGroup {
         Sent sent = isQuestion ? print(side.call(messages -> messages.sendOnce(xml, side.timeout()))) : side.send(xml);
         if (report != null) OutputFiles.write(report, sent.text().getBytes(UTF_8));
         if (proofs != null) write(side.call(messages -> messages.proofs(xml, sent)), sent, proofs);
+        if (posted.kind() == Kind.VERDICT) requireTaken(sent);
         if (!isQuestion) requireDone(sent);
     }
 
@@ -292,6 +294,16 @@ public final class MessageCommand extends CommandGroup {
             table.row(each.id(), each.status(), each.code(), each.reason(), position[0], position[position.length - 1]);
         }
         return sent;
+    }
+
+    /// Such a row can have its payment's final status, and sending it again changes nothing.
+    private static void requireTaken(Sent sent) {
+        for (Sent.Status each : sent.statuses()) {
+            for (NotTaken why : NotTaken.values()) {
+                if (!each.isRejected() && why.label().equals(each.reason()))
+                    throw new CommandFailure("a status was not taken (" + why.label() + "): " + why.advice());
+            }
+        }
     }
 
     private static void requireFinal(Sent sent) {

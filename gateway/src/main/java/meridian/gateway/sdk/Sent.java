@@ -106,7 +106,9 @@ public record Sent(List<Status> statuses, String text) {
     }
 
     /// The answer to a resend, but with the entries that were final here, since a replay lacks the payee's verdict.
+    /// The answers to a pacs.002 can differ in their rows, and have no such verdict.
     Sent followedBy(Sent later) {
+        if (later.statuses.size() != statuses.size()) return later;
         var all = new ArrayList<>(later.statuses);
         for (int i = 0; i < all.size(); i++) {
             if (statuses.get(i).isFinal()) all.set(i, statuses.get(i));

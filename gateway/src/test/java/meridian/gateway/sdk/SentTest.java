@@ -28,6 +28,21 @@ class SentTest {
         assertEquals(sent, Sent.read(sent.text().getBytes(UTF_8)));
     }
 
+    /// A group's rejection is answered for each offer that has arrived.
+    @Test
+    void aLaterAnswerMayHaveMoreRows() throws InterruptedException {
+        var answers = List.of(
+                        report(entry(Verdict.pending("rejected"), "")),
+                        report(entry(Verdict.PAID, "one"), entry(Verdict.PAID, "two")))
+                .iterator();
+
+        Sent sent = new Messages((_, _) -> answers.next()).send(new byte[0], Duration.ofMinutes(5));
+
+        assertEquals(
+                List.of("one", "two"),
+                sent.statuses().stream().map(Sent.Status::verdict).toList());
+    }
+
     private static Pacs002.Entry entry(Verdict status, String payeeVerdict) {
         var original = new References("$1 </TxInfAndSts>", "", "", "");
         return new Pacs002.Entry(null, "M", "pacs.008.001.08", original, status, List.of(), "", 0, 0, "", payeeVerdict);

@@ -416,10 +416,22 @@ class SdkMessagesTest extends EmbeddedBanks {
             assertEquals(
                     expected,
                     sent.get().first().status() + "," + sent.get().first().code());
+            if (answer.startsWith("accept")) assertThatAStatusWhichIsNotTakenFailsTheCommand(ref);
         }
         assertEquals("100003.00", cluster.balance("B03-7"));
         cluster.run("message accept B03 MRD00 --account B02-7").failedWith("not an account of B03");
-        cluster.run("message accept B03 MRD00").failedWith("names no single payment");
+        cluster.run("message accept B03 MRD00").failedWith("no offer agrees");
+    }
+
+    /// @param ref of an offer that B03 has accepted
+    private static void assertThatAStatusWhichIsNotTakenFailsTheCommand(String ref) throws Exception {
+        String row = "<TxInfAndSts><TxSts>%s</TxSts><AcctSvcrRef>%s</AcctSvcrRef></TxInfAndSts>";
+        var advice = Map.of(row.formatted("RJCT", ref), "pacs.004", row.formatted("ACTC", "MRD0"), "send ACCP or RJCT");
+        for (var each : advice.entrySet()) {
+            String report = "<FIToFIPmtStsRpt>" + row.formatted("ACCP", ref) + each.getKey() + "</FIToFIPmtStsRpt>";
+            cluster.run("message send B03 --timeout 2", Files.writeString(dir.resolve("verdicts.xml"), report))
+                    .failedWith(each.getValue());
+        }
     }
 
     @Test
