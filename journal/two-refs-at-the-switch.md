@@ -1,8 +1,8 @@
 # One payment can have two refs at the switch to version 4
 
-A message that is stamped after the switch gets a long `ref` from a gateway that knows of the switch, and a short one from a gateway that does not. If the second is lost and the first takes the resend, the payee sees two offers. One ends as `ACSC`, and the other as `RJCT`, `paid_under_another_ref`. The customer is credited once. `RefsTest` shows the two offers.
+In 5.0.0, a message that is stamped after the switch gets a long `ref` from a gateway that knows of the switch, and a short one from a gateway that does not. If the second is lost and the first takes the resend, the payee sees two offers. One ends as `ACSC`, and the other as `RJCT`, `paid_under_another_ref`. The customer is credited once.
 
-These cures were weighed by reading, and none was built.
+These cures were weighed by reading.
 
 | Cure | Why not |
 |---|---|
@@ -11,4 +11,4 @@ These cures were weighed by reading, and none was built.
 | A payer under version 3 reads the ledger before each offer whose stamp is newer than its view | It costs a quorum read for nearly every request under version 3. It leaves the stamps that are ahead of the ledger, and a gateway that is cut off |
 | Every offer whose deadline is within a minute of the switch gets a short `ref` | Both gateways then agree while they have a quorum. But all payments of that minute get the weaker seal, and a gateway of 5.0.0 would disagree for the whole minute |
 
-The last is the only whole cure, and it can be had once no gateway of 5.0.0 can take part in that switch.
+None was built. Instead, [messages now need version 4](messages-need-version-4.md), and no short offer is made or handed out. `RefsTest` shows that the payee sees one offer.

@@ -13,7 +13,6 @@ import meridian.client.core.failover.Departure;
 import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Letter;
 import meridian.client.core.failover.Spare;
-import meridian.client.core.failover.WriterForms;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.Agents;
 import meridian.client.core.read.Balances;
@@ -130,7 +129,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
         spare = new Spare(
-                environment, certificates, nodes, floor, fitness, tenure, early, this::writerForms, this::readHead);
+                environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         feedPace = new FeedPace(loop);
         guests = new Guests(environment, tenure, fitness, reads);
@@ -384,10 +383,6 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
 
     private void agentsChanged() {
         switchover.review();
-    }
-
-    private WriterForms writerForms() {
-        return switchover.writerForms();
     }
 
     private void readHead() {

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import meridian.client.ProvenPage;
-import meridian.client.Reservation;
 import meridian.client.core.port.Environment;
 import meridian.client.core.read.FeedPosition;
 import meridian.client.core.read.Read;
@@ -69,13 +68,6 @@ public final class PostAccess {
                                 .thenCompose(page -> engine.rosters.named(page, deadline))
                                 .thenCompose(page -> onceGiven(page, deadline)),
                         Page::new));
-    }
-
-    /// Asks the bank's writer. It gives for each the ledger time by which that payer may pay, or [Reservation#NOT_YET].
-    ///
-    /// @param readMs the caller has found none of them credited in any block from before this time
-    public CompletableFuture<List<Long>> reserve(List<Reservation> wanted, long readMs, Duration timeout) {
-        return call(timeout, deadline -> engine.reads.reserve(wanted, readMs, deadline));
     }
 
     private CompletableFuture<ProvenPage> onceGiven(ProvenPage page, long deadlineNanos) {

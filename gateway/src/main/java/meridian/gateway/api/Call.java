@@ -65,6 +65,16 @@ record Call(Caller caller, Request request, Proofs proofs, RosterCheck rosterChe
         if (rosterCheck != RosterCheck.PASSED) throw new NeedsCurrentRoster();
     }
 
+    /// The refusal for a gateway that knows of no switch, once a quorum has confirmed that there is none.
+    Invalid rulesNotSwitched() {
+        requireCurrentRoster();
+        return new Invalid(
+                409,
+                "rules_not_switched",
+                "payment messages need version 4 of the rules, to which this ledger has not switched;"
+                        + " this request did nothing");
+    }
+
     Tenant tenant() {
         return caller.tenant();
     }

@@ -177,7 +177,7 @@ final class MessageRoutes {
         if (limit == 0) throw new HttpError(400, "bad_parameter", "'limit' is at least 1");
         Duration timeout = call.readTimeout();
         return call.answer(
-                inTime(exchange(call).poll(ack, limit, timeout), timeout),
+                inTime(inboxOf(call).poll(ack, limit, timeout), timeout),
                 page -> Response.json(200, json -> {
                     json.writeStartObject();
                     json.writeArrayPropertyStart("messages");
@@ -214,7 +214,7 @@ final class MessageRoutes {
             call.requireCurrentRoster();
             throw new Invalid("invalid_ticket", "this ticket is of no bank");
         }
-        return inTime(exchange(call).outcomeOf(ticket), call.readTimeout())
+        return inTime(inboxOf(call).outcomeOf(ticket), call.readTimeout())
                 .thenComposeAsync(
                         found -> found.isPresent()
                                 ? render.apply(found.get())
@@ -232,11 +232,13 @@ final class MessageRoutes {
     }
 
     private static Exchange exchange(Call call) {
-        if (call.gateway().agents().cutOver() == null) {
-            call.requireCurrentRoster();
-            throw new Invalid(
-                    409, "rules_not_switched", "messages between banks need version 3 of the rules; nothing was sent");
-        }
+        if (call.gateway().agents().fourth() == null) throw call.rulesNotSwitched();
+        return call.tenant().exchange();
+    }
+
+    /// What an earlier release left under way is handed out before the switch too. Version 2 had no messages.
+    private static Exchange inboxOf(Call call) {
+        if (call.gateway().agents().cutOver() == null) throw call.rulesNotSwitched();
         return call.tenant().exchange();
     }
 

@@ -294,12 +294,12 @@ final class Desk implements Credits.Listener {
             lapse(offer);
             return;
         }
-        // Until the switch, another of the bank's gateways may be one that cannot read its ticket.
-        if (offer.ticket.ref().isLong() && gateway.agents().fourth() == null) return;
-        if (isTooLate(offer)) {
-            refuse(offer, TOO_LATE);
+        if (!offer.ticket.ref().isLong()) {
+            answer(offer);
             return;
         }
+        // Its payer may have proof of the switch a moment sooner.
+        if (gateway.agents().fourth() == null) return;
         // The system sees one offer of a payment at a time, but may have had this one from another gateway.
         boolean isChosen = offer.isAccepted() && !offer.needsNoVerdict();
         for (Case other : byId.getOrDefault(offer.ticket.id(), List.of())) {
@@ -342,7 +342,7 @@ final class Desk implements Credits.Listener {
 
     private @Nullable Payment translated(Case offer) {
         try {
-            return offer.message == null || gateway.agents().cutOver() == null
+            return offer.message == null
                     ? null
                     : translator.get().translate(List.of(offer.message)).getFirst();
         } catch (UnavailableException | Invalid _) {
@@ -375,12 +375,9 @@ final class Desk implements Credits.Listener {
         answer(offer);
     }
 
-    private boolean isTooLate(Case offer) {
-        return credits.readMs() > notary.lastMsToPay(offer);
-    }
-
+    /// Only an earlier release makes an offer with a short ref, while it has no proof of version 4 of the rules.
     private void answer(Case offer) {
-        if ((offer.code == null || offer.isAccepted()) && isTooLate(offer)) {
+        if ((offer.code == null || offer.isAccepted()) && !offer.ticket.ref().isLong()) {
             refuse(offer, TOO_LATE);
             return;
         }

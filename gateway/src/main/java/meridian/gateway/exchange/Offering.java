@@ -101,11 +101,11 @@ record Offering(
         }
 
         @Override
-        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal, boolean isLong) {
+        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal) {
             int payee = payments.get(position).payeeBank();
             Instruction sent = pay.instruction();
             LongFunction<Ticket> until =
-                    deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, isLong, deadlineMs);
+                    deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, deadlineMs);
             Ticket ticket = until.apply(sent.deadlineMs());
             tickets.put(position, ticket);
             var terms = new Offers.Terms(ticket.ref(), pay.id(), requireNonNull(sent.from()), payee, sent.amount());
@@ -139,7 +139,7 @@ record Offering(
                     ticket.deadlineMs(),
                     ticket.voucher(),
                     new Bytes(cuttings.get(position)),
-                    ticket.ref().isLong()));
+                    true));
         }
 
         /// A suspension rejects an offer for good, so it counts only by a roster that is no older than the

@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import meridian.protocol.agent.CutOver;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -18,15 +19,19 @@ import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
 /// Lets one bank at a time pay a payment, with no state but the ledger's. Each payment has a row of the payee's ids,
-/// and
-/// an offer *reserves* the payment until its deadline by a cancel under one of them. It passes an earlier reservation
-/// only once that cannot lead to a second credit. `model/messages.py` checks this. It belongs to the exchange's loop.
-record Reservations(Gateway gateway, Loop loop, Credits credits) {
+/// and an offer *reserves* the payment until its deadline by a cancel under one of them. It passes an earlier
+/// reservation only once that cannot lead to a second credit. `model/messages.py` checks this. It belongs to the
+/// exchange's loop.
+final class Reservations {
     private static final byte TAG = 0x1A;
     private static final int BYTES = 1 + Short.BYTES + 2 * Long.BYTES;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
     private static final long LOOK_NANOS = 250_000_000;
+
+    /// Before the switch to version 4 of the rules, earlier releases accepted with no reservation. Each such
+    /// acceptance ended within this time of the switch.
+    private static final long UNRESERVED_MS = 10_000;
 
     /// How far one offer has come.
     static final class Progress {
@@ -64,6 +69,21 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
             var bytes = ByteBuffer.allocate(BYTES).put(TAG).putShort((short) payer);
             return Reference.of(bytes.putLong(deadlineMs).putLong(amount).array());
         }
+    }
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Credits credits;
+
+    /// A restart ceremony can void a reservation, and leave the transfer that it allowed to be ordered again. A leader
+    /// can keep ledger time before that one's deadline, so only the clock can tell that the ceremony is past.
+    private final long voidedMs;
+
+    Reservations(Gateway gateway, Loop loop, Credits credits) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.credits = credits;
+        voidedMs = gateway.lineage().restarts() == 0 ? 0 : loop.wallMillis();
     }
 
     /// False while another bank may still pay it. If that one has paid, the desk has refused this offer.
@@ -108,9 +128,14 @@ record Reservations(Gateway gateway, Loop loop, Credits credits) {
                 }));
     }
 
-    /// Whether the feed may yet show a credit from before its reservation. One that is paid unasked reserves nothing.
+    /// Of an offer that is reserved: whether the feed may yet show a credit from before that, or one that an acceptance
+    /// with no reservation on this ledger allows. One that is paid unasked reserves nothing.
     boolean mayMissACredit(Case offer) {
-        return offer.reservation.isReserved && !credits.hasRead(offer.reservation.height - 1);
+        CutOver fourth = gateway.agents().fourth();
+        return fourth == null
+                || (!fourth.isNone() && credits.readMs() <= fourth.timeMillis() + UNRESERVED_MS)
+                || credits.readMs() < voidedMs
+                || !credits.hasRead(offer.reservation.height - 1);
     }
 
     /// Takes the next step for each of these, and then gives it to `then`, whatever came of it.

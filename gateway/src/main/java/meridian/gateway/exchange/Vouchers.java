@@ -58,8 +58,8 @@ final class Vouchers {
         inAll = bucket(4 * INQUIRIES_PER_SECOND);
     }
 
-    Ticket issue(int payee, UUID id, long amount, Seal seal, boolean isLong, long deadlineMs) {
-        var ref = Ticket.Ref.of(gateway.bank(), id, seal.reference(), amount, isLong);
+    Ticket issue(int payee, UUID id, long amount, Seal seal, long deadlineMs) {
+        var ref = Ticket.Ref.of(gateway.bank(), id, seal.reference(), amount, true);
         Bytes voucher = requireNonNull(voucher(payee, id, ref, deadlineMs, seal.reference()));
         return new Ticket(gateway.bank(), id, ref, deadlineMs, seal.reference(), voucher);
     }
@@ -107,7 +107,6 @@ final class Vouchers {
     /// Ends an offer that a copy has overtaken, which would otherwise seem to its payee to have come too late. Any
     /// thread may call it.
     void endAsDuplicate(Ticket ticket, Consumer<byte[]> send) {
-        if (gateway.agents().fourth() == null) return;
         var _ = cancel(ticket, Obstacle.PAID_UNDER_ANOTHER_ID).thenAccept(answer -> {
             if (answer.status().isCertified()) show(ticket.ref(), answer, send);
         });

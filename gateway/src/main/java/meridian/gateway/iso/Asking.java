@@ -14,7 +14,7 @@ public interface Asking {
     record Nobody(BiFunction<Decision, Seal, CompletableFuture<Decision>> preparing) implements Asking {
         /// A return whose id another copy has just pointed elsewhere has no claim there, so it waits for its resend.
         @Override
-        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal, boolean isLong) {
+        public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal) {
             Instruction sent = pay.instruction();
             return pay.id().equals(sent.identity().uetr())
                     ? preparing.apply(new Decision.Accepted(pay, requireNonNull(sent.to()), sent.deadlineMs()), seal)
@@ -27,8 +27,7 @@ public interface Asking {
     /// [Decision.Refused].
     ///
     /// @param position among the request's transactions
-    /// @param isLong whether its transfer will have a long seal
-    CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal, boolean isLong);
+    CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal);
 
     /// What became of one that it may have asked about.
     default void settled(int position, Settlement settlement) {}

@@ -153,8 +153,7 @@ final class Attempt {
                 ? ledger.offLoop(asking.ask(
                         i,
                         pay,
-                        offered.computeIfAbsent(i, _ -> keys.seal(pay.content())),
-                        decider.payers().hasLongSeals()))
+                        offered.computeIfAbsent(i, _ -> keys.seal(pay.content()))))
                 : completedFuture(decisions[i]);
         return asked.thenCompose(decision -> {
             decisions[i] = decision;

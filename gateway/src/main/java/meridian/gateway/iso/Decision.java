@@ -88,7 +88,7 @@ public sealed interface Decision {
 
         @Override
         public Operation operation(Seal seal, Payers payers) {
-            return new Operation.Cancel(id, seal.refused(code, payers.hasLongSeals()));
+            return new Operation.Cancel(id, seal.refused(code));
         }
     }
 

@@ -91,6 +91,15 @@ final class LedgerCalls {
         return gateway.confirmRoster(timeLeft().dividedBy(2)).handleAsync((roster, _) -> roster, executor);
     }
 
+    /// Completes once the gateway has proof of version 4 of the rules. It fails as a read does if there is none.
+    CompletableFuture<?> fourthRules() {
+        if (gateway.agents().fourth() != null) return CompletableFuture.allOf();
+        return refresh().thenRun(() -> {
+            if (gateway.agents().fourth() == null)
+                throw new UnavailableException("the gateway has no proof of version 4 of the rules");
+        });
+    }
+
     /// Before the switch, completes once the proven ledger time has passed those of these times that are near, or half
     /// of the time left has gone.
     CompletableFuture<?> timeReaching(long[] timesMs) {

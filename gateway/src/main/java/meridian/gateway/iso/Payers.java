@@ -1,14 +1,12 @@
 package meridian.gateway.iso;
 
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentView;
-import meridian.protocol.agent.CutOver;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
@@ -39,20 +37,6 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
     /// From version 4 of the rules on, a seal has room for every name.
     boolean hasLongSeals() {
         return view.fourth() != null;
-    }
-
-    /// What was stamped before the switch to version 4 may have been offered with a short ref. So it is settled as by a
-    /// gateway that has yet to hear of the switch, and its payee sees one offer.
-    Payers toOffer(List<Instruction> all, @Nullable ZoneId zone) {
-        CutOver third = view.cutOver();
-        CutOver fourth = view.fourth();
-        if (third == null || fourth == null || view.timeMillis() >= ShortSeals.lastMs(fourth)) return this;
-        boolean areOld = all.stream()
-                .allMatch(each -> each.deadlineMs() <= ShortSeals.lastMs(fourth)
-                        && Age.of(each.identity(), zone).latestMs() <= fourth.timeMillis());
-        if (!areOld) return this;
-        var earlier = new CutOver(third.height(), third.timeMillis());
-        return new Payers(genesis, roster, new AgentView(view.register(), earlier, view.timeMillis()));
     }
 
     boolean hasHadShortSeals() {

@@ -109,12 +109,9 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     }
 
     /// The reference of the cancel that follows the payee's rejection. Only the two banks can read the code in it.
-    Reference refused(String code, boolean isLong) {
+    Reference refused(String code) {
         int plain = ByteBuffer.allocate(Integer.BYTES).put(code.getBytes(UTF_8)).getInt(0);
-        if (isLong) return lengthened(tagged(REFUSED, 0), List.of(Integer.toUnsignedLong(plain ^ mask)));
-        return Reference.of(ByteBuffer.wrap(tagged(REFUSED, 0).bytes())
-                .putInt(CODE_AT, plain ^ mask)
-                .array());
+        return lengthened(tagged(REFUSED, 0), List.of(Integer.toUnsignedLong(plain ^ mask)));
     }
 
     /// What is the same in every operation that a seal binds.

@@ -55,7 +55,7 @@ public record Settler(
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
-        return run(instructions, rejecting, false, await, timeout, Recollection.NONE, attempt -> attempt.settle(turn));
+        return run(instructions, rejecting, false, false, await, timeout, Recollection.NONE, attempt -> attempt.settle(turn));
     }
 
     /// The same, but it pays only what the payee's bank accepts. When the caller's patience ends, it answers with what
@@ -66,7 +66,7 @@ public record Settler(
         Recollection known = finals.at(gateway, keys, await);
         var begun = new AtomicReference<Attempt>();
         CompletableFuture<List<Settlement>> answer = completedFuture(instructions)
-                .thenCompose(all -> run(all, Rejecting.ALL, makesOffers, await, timeout, known, attempt -> {
+                .thenCompose(all -> run(all, Rejecting.ALL, true, makesOffers, await, timeout, known, attempt -> {
                     begun.set(attempt);
                     return attempt.askAndSettle(asking);
                 }))
@@ -131,18 +131,20 @@ public record Settler(
     private CompletableFuture<List<Settlement>> run(
             List<Instruction> instructions,
             Rejecting rejecting,
+            boolean isMessage,
             boolean makesOffers,
             Await await,
             Duration timeout,
             Recollection known,
             Function<Attempt, CompletableFuture<List<Settlement>>> way) {
         var ledger = new LedgerCalls(gateway, earlier, nanoTime, executor, await, timeout);
-        return upToDate(instructions, makesOffers, ledger)
+        return (isMessage ? ledger.fourthRules() : CompletableFuture.allOf())
+                .thenCompose(_ -> upToDate(instructions, ledger))
                 .thenCompose(_ -> gateway.agents().cutOver() == null
                         ? CompletableFuture.allOf()
                         : keys.deposit().agree(gateway.post(), ledger, makesOffers))
                 .thenCompose(_ -> {
-                    Payers payers = makesOffers ? payersAt(gateway).toOffer(instructions, zone) : payersAt(gateway);
+                    Payers payers = payersAt(gateway);
                     List<Agent> claimed = instructions.stream()
                             .map(Instruction::identity)
                             .filter(decider(payers, rejecting, Set.of())::restsOnClaim)
@@ -170,7 +172,7 @@ public record Settler(
 
     /// An agent may have been registered a moment ago, or a day may have begun. Before the switch, it waits for the
     /// ledger's clock to pass the transactions' stamps. Without a quorum it goes on with what it knows.
-    private CompletableFuture<?> upToDate(List<Instruction> instructions, boolean makesOffers, LedgerCalls ledger) {
+    private CompletableFuture<?> upToDate(List<Instruction> instructions, LedgerCalls ledger) {
         Payers known = payersAt(gateway);
         List<Identity> toWrite = instructions.stream()
                 .filter(each -> each.obstacle() == null || each.obstacle().canReject())
@@ -187,14 +189,13 @@ public record Settler(
                 || (!known.hasLongSeals()
                         && instructions.stream()
                                 .anyMatch(each ->
-                                        ShortSeals.mayHaveEndedUnseen(known.view(), paidAtMs(each, makesOffers))))
+                                        ShortSeals.mayHaveEndedUnseen(known.view(), paidAtMs(each))))
                 || toWrite.stream().anyMatch(each -> known.bankOf(each) != gateway.bank() || !known.isDue(each));
         return isStale ? ledger.refresh() : completedFuture(known);
     }
 
-    /// As far as it shows. With no quorum, one that is not offered must be refused at once.
-    private long paidAtMs(Instruction sent, boolean isOffered) {
-        if (isOffered) return sent.deadlineMs();
+    /// As far as it shows. With no quorum, it must be refused at once.
+    private long paidAtMs(Instruction sent) {
         return gateway.status().quorum() ? Age.of(sent.identity(), zone).earliestMs() : 0;
     }
 }

@@ -117,7 +117,7 @@ public final class OfferTraffic {
         if (isFinishing || made >= MOST_OFFERS) return;
         consortium.after(dice.millis(20, 600), this::offerNext);
         if (consortium.chain().height() == 0
-                || !banks.get(PAYEE).gateway().core().hasNewForms()) return;
+                || banks.get(PAYEE).gateway().core().agents().fourth() == null) return;
         returns.payNext();
         var id = new UUID(dice.nextLong(), dice.nextLong());
         long amount = dice.chance(0.1) ? Long.MAX_VALUE : 1;

@@ -109,7 +109,6 @@ class VerdictTest extends DoctoredRecords {
                 List.of(verdict),
                 false,
                 false,
-                false,
                 payer,
                 payee));
     }

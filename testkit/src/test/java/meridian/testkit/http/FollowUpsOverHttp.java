@@ -1,5 +1,9 @@
 package meridian.testkit.http;
 
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
+import meridian.gateway.iso.ShortForms;
+import java.time.Duration;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
@@ -168,5 +172,27 @@ abstract class FollowUpsOverHttp extends MessagesOverHttp {
     String sendUnasked(String bank, String xml) throws Exception {
         return String.join(
                 ", ", statusesWithReasons(post(bank, "/v1/pacs.008", xml).text()));
+    }
+
+    /// From B03 to B02, between their accounts of this number.
+    void transfer(Object id, int account, String reference) throws Exception {
+        String json = "{'id':'%s','from':'B03-%d','to':'B02-%d','amount':'1.00','reference':'%s'}"
+                .formatted(id, account, account, reference)
+                .replace('\'', '"');
+        assertEquals("applied", post("B03", "/v1/transfers", json).field("status"));
+    }
+
+    /// As release 5.0.0 paid a message under version 3 of the rules.
+    meridian.client.Answer payWithAShortSeal(String xml, String from, String to, boolean isAccepted) throws Exception {
+        ledger.awaitServing(GATEWAY);
+        String bank = from.substring(0, 3);
+        long payByMs = isAccepted ? System.currentTimeMillis() + 9_000 : Operation.NO_DEADLINE;
+        var operations = new ShortForms(ledger.genesis(), ledger.saltKeysOf(bank))
+                .of(xml, accountId(from), accountId(to), payByMs);
+        return ledger.gatewayOf(bank).submit(operations, Duration.ofMinutes(1)).get().get(0);
+    }
+
+    private static AccountId accountId(String name) {
+        return new AccountId(Integer.parseInt(name, 1, 3, 10) - 1, Long.parseLong(name.substring(4)));
     }
 }

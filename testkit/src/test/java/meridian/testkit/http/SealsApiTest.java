@@ -122,12 +122,4 @@ class SealsApiTest extends FollowUpsOverHttp {
     static String inMessage(String id) {
         return tag("OrgnlGrpInf", tag("OrgnlMsgId", id) + tag("OrgnlMsgNmId", "pacs.008.001.08"));
     }
-
-    /// From B03 to B02, between their accounts of this number.
-    void transfer(Object id, int account, String reference) throws Exception {
-        String json = "{'id':'%s','from':'B03-%d','to':'B02-%d','amount':'1.00','reference':'%s'}"
-                .formatted(id, account, account, reference)
-                .replace('\'', '"');
-        assertEquals("applied", post("B03", "/v1/transfers", json).field("status"));
-    }
 }

@@ -1,5 +1,14 @@
 package meridian.testkit.http;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import meridian.protocol.roster.Bank;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
+import meridian.gateway.iso.SaltFile;
+import meridian.gateway.iso.SaltKeys;
+import meridian.protocol.crypto.Signer;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -80,6 +89,7 @@ final class SmallLedger implements AutoCloseable {
     private final Genesis genesis;
     private final Map<String, Address> http = new HashMap<>();
     private final Map<String, String> tokens = new HashMap<>();
+    private final Map<String, Signer> governors = new HashMap<>();
     private final Map<String, AutoCloseable> running = new HashMap<>();
     private final Map<String, Duration> syncDelays = new ConcurrentHashMap<>();
     private int nextPort = TestPorts.freeBase();
@@ -121,6 +131,7 @@ final class SmallLedger implements AutoCloseable {
                 _ -> SigningRecord.create(FileDisk.at(dir.resolve(node)), Ed25519.SCHEME, random),
                 Ed25519.SCHEME,
                 random);
+        governors.put(bank, Ed25519.SCHEME.signer(secrets.governanceSeed()));
         KeyFile.write(dir.resolve(bank + ".payment"), secrets.paymentSeed());
         KeyFile.write(dir.resolve(bank + ".gateway"), secrets.gatewaySeed());
         KeyFile.write(
@@ -184,6 +195,34 @@ final class SmallLedger implements AutoCloseable {
 
     Gateway gatewayOf(String bank) {
         return ((GatewayProcess) requireNonNull(running.get(GATEWAY))).gateway(bank);
+    }
+
+    SaltKeys saltKeysOf(String bank) {
+        return SaltFile.open(bank, dir.resolve(bank + ".payment"));
+    }
+
+    /// To the latest version.
+    void switchRules() throws Exception {
+        long height = gatewayOf("B01").certifiedHeight(0, PATIENCE).get() + 30;
+        var proposal = new Proposal(
+                1, System.currentTimeMillis() + PATIENCE.toMillis(), new Change.SwitchRules(Genesis.LATEST_RULES, height));
+        var approvals = genesis.roster().banks().stream()
+                .map(Bank::name)
+                .map(bank -> Approval.of(
+                        proposal, bank, requireNonNull(governors.get(bank)), genesis.domain(Ed25519.SCHEME)))
+                .toList();
+        var request = HttpRequest.newBuilder(URI.create(url("core-1") + "/v1/acts"))
+                .header("Authorization", "Bearer " + tokens.get("core-1"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(
+                        new Act.Governance(proposal, approvals).toBytes().array()));
+        var response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        assertEquals(200, response.statusCode(), response.body());
+        for (String bank : List.of("B01", "B02", "B03")) {
+            await(bank + " knows of the switch", () -> {
+                var _ = asBank(bank, "/v1/agents", null);
+                return gatewayOf(bank).agents().fourth() != null;
+            });
+        }
     }
 
     Budget budget() {

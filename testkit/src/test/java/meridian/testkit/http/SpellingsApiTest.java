@@ -1,5 +1,6 @@
 package meridian.testkit.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
@@ -51,6 +52,13 @@ class SpellingsApiTest extends FollowUpsOverHttp {
         return true;
     }
 
+    /// Pays it between these accounts, unless sending it is enough for that.
+    void payFirst(Way way, String xml, String from, String to) throws Exception {
+        if (way != Way.OFFERED) return;
+        UUID id = requireNonNull(Pacs008.read(xml.getBytes(UTF_8), null, 1).messages().getFirst().transactions().getFirst().identity().uetr());
+        assertEquals("ACSC", offerAndJudge(xml, id, verdict(id, "ACCP", "")), xml);
+    }
+
     @ParameterizedTest
     @EnumSource
     void aRespelledResendGetsTheFirstStatus(Way way) throws Exception {
@@ -58,7 +66,11 @@ class SpellingsApiTest extends FollowUpsOverHttp {
             var id = new UUID(0x4000 + ((long) way.ordinal() << 32), Long.MIN_VALUE + number);
             Supplier<String> written = way == Way.RETURN ? someReturn(id) : somePayment(way, id);
             String first = written.get();
-            if (way == Way.OFFERED) assertEquals("ACSC", offerAndJudge(first, id, verdict(id, "ACCP", "")), first);
+            switch (way) {
+                case RETURN -> payFirst(way, first, "B02-4", "B01-4");
+                case BANK_TRANSFER -> payFirst(way, first, "B03-1", "B02-99");
+                case UNASKED, OFFERED, TRANSLATED -> payFirst(way, first, "B01-1", "B02-1");
+            }
             String paid = statusOf(way, first);
             assertTrue(paid.startsWith("ACSC"), paid + " for " + first);
             for (int resend = 0; resend < RESENDS; resend++) {
@@ -73,7 +85,7 @@ class SpellingsApiTest extends FollowUpsOverHttp {
     @Test
     void oneWhoseTimeHasLostItsZoneOrItsFractionIsNotRejected() throws Exception {
         String sent = withTime("2026-01-05T10:00:00.123456+01:00");
-        assertEquals("ACSC", sendUnasked("B01", sent));
+        payUnasked(sent);
         for (String lost : List.of("+01:00", ".123456", "456"))
             assertEquals(
                     lost.equals("456") && showsSameness()
@@ -85,7 +97,7 @@ class SpellingsApiTest extends FollowUpsOverHttp {
     @Test
     void anotherPaymentUnderItsIdIsStillRejected() throws Exception {
         String sent = withTime("2026-01-05T10:00:00Z");
-        assertEquals("ACSC", sendUnasked("B01", sent));
+        payUnasked(sent);
         assertEquals("RJCT AM05", sendUnasked("B01", sent.replace(">1</IntrBk", ">2</IntrBk")));
         assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("B02-2", "B02-3")));
         if (showsSameness()) assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
@@ -94,9 +106,14 @@ class SpellingsApiTest extends FollowUpsOverHttp {
     @Test
     void oneWithOnlyADateIsComparedWithAnySeal() throws Exception {
         String sent = withTime("2026-01-05+05:45").replace("AccptncDtTm", "IntrBkSttlmDt");
-        assertEquals("ACSC", sendUnasked("B01", sent));
+        payUnasked(sent);
         assertEquals("ACSC", sendUnasked("B01", sent.replace("+05:45", "")));
         assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
+    }
+
+    private void payUnasked(String xml) throws Exception {
+        payFirst(Way.UNASKED, xml, "B01-2", "B02-2");
+        assertEquals("ACSC", sendUnasked("B01", xml));
     }
 
     private static String withTime(String time) {

@@ -1,5 +1,6 @@
 package meridian.testkit.live;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static meridian.testkit.live.CompatibilityTest.PORTS_LOCK;
@@ -36,7 +37,7 @@ class FourthReleaseTest extends RecordedRelease {
             try (var live = LiveCluster.reopen(cluster.dir())) {
                 assertGoesOn(live);
                 assertWaitingMessagesArrive(live);
-                assertExchangesStand(live, dir);
+                assertMessagesAreRefused(live);
                 writeEveryKindOfFile(live, dir);
                 live.run("down").succeeded();
             }
@@ -69,6 +70,15 @@ class FourthReleaseTest extends RecordedRelease {
         assertEquals(
                 List.of("ACSC", "ACSC", "ACSC", "RJCT", "RJCT"),
                 statuses.stream().sorted().toList());
+    }
+
+    private void assertMessagesAreRefused(LiveCluster live) throws Exception {
+        Path sent = dir.resolve("exchanges");
+        live.run("message send B02", sent.resolve("accepted.xml")).failedWith("version 4 of the rules");
+        live.run("message return B03 " + RETURNED + " 1.00 --id early").failedWith("version 4 of the rules");
+        String refusal = live.postForText("B03", "/v1/messages", Files.readString(sent.resolve("return.xml")));
+        assertTrue(refusal.contains("rules_not_switched"), refusal);
+        assertEquals("100006.00", live.balance("B03-6"));
     }
 
     /// Those of `scripts/record-exchanges`, with no resend.

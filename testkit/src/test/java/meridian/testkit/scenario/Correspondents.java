@@ -1,5 +1,6 @@
 package meridian.testkit.scenario;
 
+import java.time.Instant;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
@@ -78,8 +79,12 @@ final class Correspondents {
 
     /// A pacs.008, once the payee's system has it.
     Ticket offered(long amount) {
+        return offered(amount, systems.pacs008(offerOf(amount), PAYEE, amount));
+    }
+
+    Ticket offered(long amount, String xml) {
         Offer offer = offerOf(amount);
-        systems.send(payer, offer, systems.pacs008(offer, PAYEE, amount), ofMillis(1), _ -> {});
+        systems.send(payer, offer, xml, ofMillis(1), _ -> {});
         while (true) {
             Tray.Page page = await(then -> systems.poll(payee, 0, ofSeconds(5), then));
             assertFalse(page.messages().isEmpty(), "the offer did not come");
@@ -88,6 +93,13 @@ final class Correspondents {
                         && shown.ticket().id().equals(offer.id())) return shown.ticket();
             }
         }
+    }
+
+    /// A pacs.008 that is stamped ahead, and so stays open for 66 s.
+    String lastingOffer(long amount) {
+        long nowMs = consortium.chain().commitAt(consortium.height()).timeMillis();
+        return systems.pacs008(offerOf(amount), PAYEE, amount)
+                .replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + Instant.ofEpochMilli(nowMs + 59_000));
     }
 
     Verdict giveBack(Offer original, long amount) {

@@ -1,18 +1,19 @@
 package meridian.testkit.scenario;
 
+import meridian.testkit.invariant.Agreement.Offer;
+import meridian.gateway.exchange.Fate;
+import meridian.gateway.exchange.EarlierPayer;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static meridian.testkit.ExpectedFailure.promise;
 import static meridian.testkit.scenario.Correspondents.offerOf;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -27,10 +28,8 @@ import meridian.gateway.sdk.PaymentProof;
 import meridian.protocol.act.Change;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.json.Json;
-import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
@@ -63,25 +62,6 @@ class RefsTest {
                 consortium.roster().banks());
         consortium.await("the switch", () -> consortium.committee().epoch() > epoch);
         consortium.runFor(ofSeconds(1));
-    }
-
-    /// It is stamped ahead, and so stays open for 66 s.
-    private String lastingOffer() {
-        long nowMs = consortium.chain().commitAt(consortium.height()).timeMillis();
-        return banks.systems
-                .pacs008(offerOf(5), PAYEE, 5)
-                .replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + Instant.ofEpochMilli(nowMs + 59_000));
-    }
-
-    private Ticket offer(String xml) {
-        var _ = banks.peek(banks.payee);
-        banks.systems.send(banks.payer, offerOf(5), xml, ofMillis(1), _ -> {});
-        while (true) {
-            consortium.runFor(ofMillis(50));
-            for (Delivery each : banks.peek(banks.payee).messages()) {
-                if (each instanceof Delivery.Offered shown) return shown.ticket();
-            }
-        }
     }
 
     private boolean hasLongSeal() {
@@ -175,7 +155,7 @@ class RefsTest {
     /// A system's verdict need give nothing else, and a collision takes the square root of the refs that there are.
     @Test
     void theTextOfARefHas200Bits() {
-        switchRules();
+        found(4);
         var refs = new ArrayList<String>();
         for (int amount = 1; amount <= 600; amount++)
             refs.add(banks.offered(amount).ref().toString());
@@ -188,83 +168,105 @@ class RefsTest {
         assertTrue(bits >= 200, bits + " bits");
     }
 
+    /// Whether the ledger has a use of the offer's id.
+    private boolean isUsed(long amount) {
+        return !consortium.checker().banks().placementsOf(0, offerOf(amount).id()).isEmpty();
+    }
+
+    @Test
+    void anOfferBeforeTheSwitchUsesNoIdAndIsPaidAfterIt() {
+        String xml = banks.lastingOffer(5);
+        assertEquals("PDNG", banks.send(banks.payer, offerOf(5), xml).status());
+        assertEquals(List.of(), banks.take(banks.payee));
+        assertFalse(isUsed(5));
+
+        switchRules();
+        banks.systems.judge(banks.payee, banks.offered(5, xml), "");
+        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(5), xml));
+    }
+
     @ParameterizedTest
-    @CsvSource({"1, ACSC", "15, ACSC", "55, ACSC", "60, RJCT"})
-    void anOfferFromBeforeTheSwitchEndsAlikeForBothBanksAndAnyGatewayTellsOfItsCredit(int seconds, String status) {
-        String xml = lastingOffer();
-        Ticket ticket = offer(xml);
+    @CsvSource({"1, true", "15, true", "55, true", "60, false"})
+    void anyGatewayTellsOfAShortSealThatWasPaidWithinAMinuteOfTheSwitch(int seconds, boolean isTold) {
+        var earlier = new EarlierPayer(consortium, banks.lastingOffer(5));
         switchRules();
         consortium.runFor(ofSeconds(seconds));
-        banks.systems.judge(banks.payee, ticket, "");
-        consortium.runFor(ofSeconds(2));
-
-        assertEquals(List.of(status + " 5"), banks.take(banks.payee));
-        assertEquals(status, banks.send(banks.payer, offerOf(5), xml).status());
-        banks.payee.wipe();
+        earlier.pay(PAYEE);
         banks.restart(banks.payee);
+
         assertEquals(
-                status.equals("ACSC") ? List.of(ticket.ref()) : List.of(),
+                isTold ? List.of(earlier.ticket().ref()) : List.of(),
                 banks.peek(banks.payee).messages().stream()
                         .map(each -> ((Delivery.Ended) each).fate().ref())
                         .toList());
     }
 
     @Test
-    void aResendAfterTheSwitchKeepsTheRefOfALostGatewaysOffer() {
-        String xml = banks.systems.pacs008(offerOf(5), PAYEE, 5);
-        Ticket ticket = offer(xml);
-        banks.payer.kill();
-        switchRules();
-        banks.payer.start();
-        consortium.awaitService();
-        banks.systems.judge(banks.payee, ticket, "");
+    void aCreditAndItsTicketAreServedBeforeTheSwitch() {
+        var earlier = new EarlierPayer(consortium, banks.lastingOffer(5));
+        earlier.pay(PAYEE);
+        banks.systems.agreement().accepted(offerOf(5));
 
+        assertEquals(List.of("ACSC 5"), banks.take(banks.payee));
+        Fate found = banks.await(then -> banks.systems.ask(banks.payee, earlier.ticket(), then));
+        assertEquals(Verdict.PAID, found.verdict());
+    }
+
+    /// The payee's system would otherwise see one payment under two refs.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOfferWithAShortRefIsRejectedAndNeverShownSoItsResendIsTheOnlyOne(boolean comesAfterTheSwitch) {
+        String xml = banks.lastingOffer(5);
+        if (comesAfterTheSwitch) switchRules();
+        var _ = banks.peek(banks.payee);
+        assertEquals("AB05", new EarlierPayer(consortium, xml).offerTo(PAYEE));
+        assertEquals(List.of(), banks.take(banks.payee));
+
+        banks.payer.restart();
+        if (!comesAfterTheSwitch) switchRules();
+        consortium.awaitService();
+        Ticket resent = banks.offered(5, xml);
+        banks.systems.judge(banks.payee, resent, "");
+
+        assertTrue(resent.ref().isLong());
         assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(5), xml));
         assertEquals(List.of("ACSC 5"), banks.take(banks.payee));
     }
 
-    /// The resend has the other form of ref. Its payee has restarted, and so cannot know that it has seen this offer.
+    /// An earlier gateway has accepted it from one bank with no reservation, just before the switch.
     @Test
-    @KnownBug("two refs")
-    void soDoesOneThatIsStampedAfterTheSwitch() {
-        String xml = lastingOffer();
-        Ticket first = offer(xml);
-        banks.payer.kill();
+    void anotherBanksCopyIsNotAcceptedWhileAnEarlierAcceptanceCanStillBePaid() {
+        var earlier = new EarlierPayer(consortium, banks.lastingOffer(5));
+        var copy = new Offer(2, offerOf(5).id());
+        var _ = banks.peek(banks.payee);
         switchRules();
-        banks.restart(banks.payee);
-        banks.payer.start();
-        consortium.awaitService();
-        Ticket second = offer(xml);
+        var statuses = new ArrayList<Verdict>();
+        banks.systems.send(
+                consortium.bank(2).gateway(),
+                copy,
+                banks.systems.pacs009(copy, PAYEE, 5),
+                Correspondents.LONG,
+                status -> statuses.add(status.verdict()));
+        consortium.runFor(ofSeconds(5));
+        assertEquals(List.of(), statuses);
 
-        promise(() -> assertEquals(first.ref(), second.ref(), "one payment has two refs"));
-    }
-
-    /// Its system could otherwise take the rejection for that of a later copy.
-    @Test
-    void aPayeeHearsNothingOfAShortRefThatComesOverAMinuteAfterTheSwitch() {
-        String xml = lastingOffer();
-        banks.payee.kill();
-        banks.systems.send(banks.payer, offerOf(5), xml, ofMillis(1), _ -> {});
-        switchRules();
-        consortium.runFor(ofSeconds(60));
-        banks.restart(banks.payee);
-
-        assertEquals(Verdict.rejected("AB05", "rejected_by_payee"), banks.send(banks.payer, offerOf(5), xml));
-        assertEquals(List.of(), banks.take(banks.payee));
+        earlier.pay(PAYEE);
+        consortium.await("the copy's status", () -> !statuses.isEmpty());
+        assertEquals("AM05", statuses.getFirst().code());
     }
 
     @Test
     void aTxIdIsComparedWithAShortSealThatWasPaidAfterTheSwitch() {
         long nowMs = consortium.chain().commitAt(consortium.height()).timeMillis();
         String date = "<IntrBkSttlmDt>" + AgentRegister.dayOf(nowMs) + "</IntrBkSttlmDt>";
-        String xml = lastingOffer().replace("</PmtId>", "<TxId>T</TxId></PmtId>" + date);
-        Ticket ticket = offer(xml);
+        String xml = banks.lastingOffer(5).replace("</PmtId>", "<TxId>T</TxId></PmtId>" + date);
         switchRules();
-        banks.systems.judge(banks.payee, ticket, "");
+        new EarlierPayer(consortium, xml).pay(PAYEE);
+        banks.systems.agreement().accepted(offerOf(5));
         assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(5), xml));
 
         String quote = "<OrgnlTxId>T</OrgnlTxId><OrgnlUETR>%s</OrgnlUETR><OrgnlTxRef>%s%s</OrgnlTxRef>"
-                .formatted(ticket.id(), date, xml.replaceAll("(?s).*(<DbtrAgt>.*</DbtrAgt>).*", "$1"));
+                .formatted(offerOf(5).id(), date, xml.replaceAll("(?s).*(<DbtrAgt>.*</DbtrAgt>).*", "$1"));
         assertEquals(
                 List.of(Verdict.PAID, Verdict.pending("conflicting_identifiers")),
                 Stream.of(quote, quote.replace(">T<", ">U<"))
@@ -275,7 +277,7 @@ class RefsTest {
 
     @Test
     void aPayerThatWasPausedAcrossTheSwitchPaysWithALongSeal() {
-        var _ = banks.paid(1);
+        banks.systems.resume(banks.payer);
         var _ = banks.take(banks.payee);
         banks.payer.pause();
         switchRules();
@@ -290,21 +292,21 @@ class RefsTest {
 
     @Test
     void aReturnThatWasSignedBeforeTheSwitchIsHandedOutHoweverLateItIsPaid() {
-        var original = banks.paid(5);
-        var _ = banks.take(banks.payer);
-        var late = consortium
-                .network()
-                .drop(sent -> sent.isFrom(banks.payee)
-                        && sent.message() instanceof ClientMessage.Submit(var batch)
-                        && Operations.unpack(PAYEE, batch.operations()).stream()
-                                .anyMatch(Operation.Transfer.class::isInstance));
-        assertNotEquals(Verdict.PAID, banks.giveBack(original, 2));
+        String pacs004 = """
+                <PmtRtr><GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><TxInf><RtrId>R</RtrId>
+                <OrgnlUETR>%s</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="%s">0.02</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>
+                """.formatted(offerOf(5).id(), consortium.genesis().currency());
+        var _ = consortium.awaitCertificate(consortium
+                .bank(PAYEE)
+                .submit(new Operation.Transfer(offerOf(5).id(), new AccountId(PAYEE, 1), new AccountId(0, 1), 5)));
+        var earlier = new EarlierPayer(consortium, pacs004);
         switchRules();
         consortium.runFor(ofSeconds(68));
-        late.end();
-        consortium.runFor(ofSeconds(10));
+        earlier.pay(PAYEE);
+        earlier.tellOfReturn(PAYEE, offerOf(5).id());
+        banks.systems.agreement().accepted(new Offer(0, earlier.ticket().id()));
+        banks.restart(banks.payee);
 
-        assertEquals(Verdict.PAID, banks.giveBack(original, 2));
-        assertEquals(List.of("ACSC 2", "pacs.004 2"), banks.take(banks.payer));
+        assertEquals(List.of("ACSC 2", "pacs.004 2"), banks.take(banks.payee));
     }
 }

@@ -1,9 +1,10 @@
 package meridian.testkit.scenario;
 
+import static meridian.testkit.scenario.Correspondents.offerOf;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,7 +15,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
 import meridian.client.Await;
-import meridian.client.Reservation;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
@@ -77,24 +77,21 @@ class VoidedBatchesTest {
     /// A leader may keep ledger time behind, which slow clocks do here. The deadlines of voided blocks then lie ahead.
     @Test
     void aPayeeAcceptsNothingUntilLedgerTimeHasPassedEveryVoidedAcceptance() {
-        restarted.runFor(ofSeconds(2));
-        restarted.hosts().forEach(Host::kill);
-        restarted.runFor(ofSeconds(60));
-        restarted.nodes().forEach(node -> node.setClockError(ofSeconds(-50)));
-        assertTrue(new Ceremony(restarted, restarted.newDice()).hold());
-        restarted.awaitService();
-        restarted.runFor(ofSeconds(6));
-        assertEquals(Reservation.NOT_YET, reserve());
+        var banks = new Correspondents();
+        Consortium ledger = banks.consortium;
+        ledger.runFor(ofSeconds(2));
+        ledger.hosts().forEach(Host::kill);
+        ledger.runFor(ofSeconds(60));
+        ledger.nodes().forEach(node -> node.setClockError(ofSeconds(-50)));
+        assertTrue(new Ceremony(ledger, ledger.newDice()).hold());
+        ledger.awaitService();
+        banks.systems.judge(banks.payee, banks.offered(5, banks.lastingOffer(5)), "");
+        ledger.runFor(ofSeconds(6));
+        assertFalse(banks.systems.agreement().isPaid(offerOf(5)));
 
-        restarted.nodes().forEach(node -> node.setClockError(Duration.ZERO));
-        restarted.runFor(ofSeconds(2));
-        assertNotEquals(Reservation.NOT_YET, reserve());
-    }
-
-    private long reserve() {
-        long nowMs = await(gateway.core().facts(0, ofSeconds(2))).timeMillis();
-        var wanted = List.of(new Reservation(ID, 1, nowMs + 10_000));
-        return await(gateway.core().post().reserve(wanted, nowMs, ofSeconds(2))).getFirst();
+        ledger.nodes().forEach(node -> node.setClockError(Duration.ZERO));
+        ledger.runFor(ofSeconds(2));
+        assertTrue(banks.systems.agreement().isPaid(offerOf(5)));
     }
 
     /// Afterwards the restarted ledger runs, and the payer's gateway is still down.

@@ -9,7 +9,6 @@ import meridian.client.Answers;
 import meridian.client.Await;
 import meridian.client.Basis;
 import meridian.client.Lookup;
-import meridian.client.Reservation;
 import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
@@ -36,6 +35,7 @@ sealed interface Errand extends Writable {
     /// open.
     Errand DECLINE = new WereShown(Long.MAX_VALUE, new BitSet());
 
+    /// Releases 4.0.0 and 5.0.0 use the tags 11 and 12, to ask for a lease. With no answer they accept nothing by one.
     Variants<Errand> VARIANTS = new Variants<Errand>("errand")
             .with(1, Submit.class, Submit::read)
             .with(2, Submitted.class, in -> new Submitted(in.u64(), in.list(Submission.MAX_OPERATIONS, Run::read)))
@@ -60,12 +60,7 @@ sealed interface Errand extends Writable {
                     in -> new Used(
                             in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Submission.MAX_OPERATIONS)))))
             .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)))
-            .with(10, SubmitUnless.class, in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)))
-            .with(
-                    11,
-                    Reserve.class,
-                    in -> new Reserve(in.u64(), in.list(Reservation.MAX_AT_ONCE, Reservation::read), in.u64()))
-            .with(12, Reserved.class, in -> new Reserved(in.u64(), in.list(Reservation.MAX_AT_ONCE, Reader::u64)));
+            .with(10, SubmitUnless.class, in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)));
 
     /// The asker's, which the answer repeats.
     long number();
@@ -226,21 +221,6 @@ sealed interface Errand extends Writable {
         @Override
         public void write(Writer out) {
             out.u64(number).put(certificate);
-        }
-    }
-
-    /// A spare's wish to accept payments of other banks. It is sent only after the switch to version 3 of the rules.
-    record Reserve(long number, List<Reservation> wanted, long readMs) implements Errand {
-        @Override
-        public void write(Writer out) {
-            out.u64(number).list(wanted).u64(readMs);
-        }
-    }
-
-    record Reserved(long number, List<Long> payByMs) implements Errand {
-        @Override
-        public void write(Writer out) {
-            out.u64(number).list(payByMs, Writer::u64);
         }
     }
 

@@ -12,11 +12,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import meridian.client.Answer;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
-import meridian.client.Reservation;
 import meridian.client.Status;
 import meridian.client.core.trust.EarlyCertificates;
 import meridian.client.core.trust.Floor;
@@ -43,7 +41,6 @@ final class Forwards {
     private final Floor floor;
     private final Callers callers;
     private final EarlyCertificates early;
-    private final Supplier<WriterForms> forms;
     private final Runnable askedToTakeOver;
     private final SequencedSet<Submission> unsent = new LinkedHashSet<>();
     private final Map<Long, Sent> sent = new HashMap<>();
@@ -59,9 +56,7 @@ final class Forwards {
             Floor floor,
             Callers callers,
             EarlyCertificates early,
-            Supplier<WriterForms> forms,
             Runnable askedToTakeOver) {
-        this.forms = forms;
         this.askedToTakeOver = askedToTakeOver;
         this.early = early;
         this.loop = loop;
@@ -109,13 +104,6 @@ final class Forwards {
                 .thenApply(reply -> reply instanceof Errand.Used used ? used.positions() : null);
     }
 
-    /// Likewise.
-    CompletableFuture<@Nullable List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
-        if (forms.get() != WriterForms.NEW) return CompletableFuture.<@Nullable List<Long>>completedFuture(null);
-        return ask(deadlineNanos, number -> new Errand.Reserve(number, wanted, readMs))
-                .thenApply(reply -> reply instanceof Errand.Reserved reserved ? reserved.payByMs() : null);
-    }
-
     private CompletableFuture<@Nullable Errand> ask(long deadlineNanos, LongFunction<Errand> question) {
         var wanted = new Wanted(deadlineNanos, new CompletableFuture<>());
         if (lookups.size() >= MAX_LOOKUPS || (line != null && !line.hasRoom())) {
@@ -140,7 +128,6 @@ final class Forwards {
                     replied(found);
                 }
                 case Errand.Used used -> replied(used);
-                case Errand.Reserved reserved -> replied(reserved);
                 case Errand.AskShown question when question.equals(Errand.TAKE_OVER) -> askedToTakeOver.run();
                 case Errand.AskShown question -> current.send(Errand.encode(question.answer()));
                 case Errand.Late late -> early.adopt(late.certificate());
@@ -148,7 +135,6 @@ final class Forwards {
                         Errand.SubmitUnless _,
                         Errand.Find _,
                         Errand.FindUsed _,
-                        Errand.Reserve _,
                         Errand.WereShown _ -> {}
             }
         }

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
-import meridian.client.Reservation;
 import meridian.client.Rival;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Fitness;
@@ -42,8 +41,6 @@ public final class Guests {
         CompletableFuture<Lookup> lookup(UUID id, long minHeight, long deadlineNanos);
 
         CompletableFuture<BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos);
-
-        List<Long> reserveHere(List<Reservation> wanted, long readMs);
     }
 
     private final Environment environment;
@@ -177,11 +174,8 @@ public final class Guests {
                     var _ = reads.usedAmong(find.ids(), find.minHeight(), loop.nanoTime() + find.timeoutNanos())
                             .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
                 }
-                case Errand.Reserve(long asked, var wanted, long readMs) ->
-                    answer(new Errand.Reserved(asked, reads.reserveHere(wanted, readMs)));
                 case Errand.WereShown _ -> hasDeclined = true;
                 case Errand.Submitted _,
-                        Errand.Reserved _,
                         Errand.Found _,
                         Errand.Used _,
                         Errand.AskShown _,

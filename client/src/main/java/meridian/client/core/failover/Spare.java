@@ -8,11 +8,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import meridian.client.GatewayState;
 import meridian.client.Lookup;
 import meridian.client.Reasons;
-import meridian.client.Reservation;
 import meridian.client.core.port.Environment;
 import meridian.client.core.trust.Backoff;
 import meridian.client.core.trust.Certificates;
@@ -92,7 +90,6 @@ public final class Spare {
             Fitness fitness,
             Tenure tenure,
             EarlyCertificates early,
-            Supplier<WriterForms> forms,
             Runnable readHead) {
         this.environment = environment;
         this.loop = environment.loop();
@@ -102,7 +99,7 @@ public final class Spare {
         this.fitness = fitness;
         this.tenure = tenure;
         this.readHead = readHead;
-        forwards = new Forwards(loop, floor, tenure.writes().callers(), early, forms, this::askedToTakeOver);
+        forwards = new Forwards(loop, floor, tenure.writes().callers(), early, this::askedToTakeOver);
         nextProbeNanos = loop.nanoTime();
         unstalledNanos = heardNanos = loop.nanoTime() - OVERDUE_NANOS;
     }
@@ -129,12 +126,6 @@ public final class Spare {
     public CompletableFuture<@Nullable BitSet> usedAmong(List<UUID> ids, long minHeight, long deadlineNanos) {
         startWatching();
         return forwards.usedAmong(ids, minHeight, deadlineNanos);
-    }
-
-    /// Likewise.
-    public CompletableFuture<@Nullable List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
-        startWatching();
-        return forwards.reserve(wanted, readMs, deadlineNanos);
     }
 
     /// The tenure's state has changed, or more of the chain is known.

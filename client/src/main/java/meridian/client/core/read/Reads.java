@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,6 @@ import meridian.client.GatewayState;
 import meridian.client.LedgerFacts;
 import meridian.client.Lookup;
 import meridian.client.ProvenPage;
-import meridian.client.Reservation;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.client.core.failover.Guests;
@@ -28,7 +26,6 @@ import meridian.client.core.trust.Certificates;
 import meridian.client.core.trust.Floor;
 import meridian.client.core.trust.Nodes;
 import meridian.client.core.trust.Queries;
-import meridian.client.core.write.Acceptances;
 import meridian.client.core.write.Tenure;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.message.Finding;
@@ -64,7 +61,6 @@ public final class Reads implements Guests.Lookups {
     private final Queries queries;
     private final Tenure tenure;
     private final Spare spare;
-    private final Acceptances acceptances;
     private final List<Runnable> paused = new ArrayList<>();
     private @Nullable AskedHead lastAsked;
 
@@ -82,7 +78,6 @@ public final class Reads implements Guests.Lookups {
         this.certificates = certificates;
         this.queries = queries;
         this.tenure = tenure;
-        acceptances = new Acceptances(loop, tenure, certificates);
     }
 
     public <T> CompletableFuture<T> whileLive(Supplier<CompletableFuture<T>> read) {
@@ -130,7 +125,6 @@ public final class Reads implements Guests.Lookups {
             if (!(finding instanceof Finding.Head(var proof)) || proof.bank() != bank) return null;
             if (anchor.commit().height() < floor || !proof.isIn(anchor.commit())) return null;
             tenure.chain().saw(proof.state(), anchor);
-            acceptances.saw(proof.state().head(), anchor.commit().timeMillis());
             return new Head(proof, anchor);
         });
     }
@@ -223,20 +217,6 @@ public final class Reads implements Guests.Lookups {
             if (through < least || !page.beginsBy(fromHeight)) return null;
             return new ProvenPage(fromHeight, page, anchor);
         });
-    }
-
-    /// See [Acceptances#reserve].
-    public CompletableFuture<List<Long>> reserve(List<Reservation> wanted, long readMs, long deadlineNanos) {
-        if (!tenure.seeksWriter()) return completedFuture(reserveHere(wanted, readMs));
-        return spare.reserve(wanted, readMs, deadlineNanos)
-                .thenApply(times -> times != null && times.size() == wanted.size()
-                        ? times
-                        : Collections.nCopies(wanted.size(), Reservation.NOT_YET));
-    }
-
-    @Override
-    public List<Long> reserveHere(List<Reservation> wanted, long readMs) {
-        return acceptances.reserve(wanted, readMs);
     }
 
     /// The positions of the ids that the writer knows, once that covers every batch up to the bank's head.

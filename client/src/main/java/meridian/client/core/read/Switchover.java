@@ -3,7 +3,6 @@ package meridian.client.core.read;
 import java.util.Set;
 import meridian.client.GatewayState;
 import meridian.client.core.failover.Letter;
-import meridian.client.core.failover.WriterForms;
 import meridian.client.core.port.GatewayStore.Marker;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.write.Tenure;
@@ -59,11 +58,6 @@ public final class Switchover {
         return letter.opening().equals(earlyOpening);
     }
 
-    public WriterForms writerForms() {
-        if (agents.hasNewForms()) return WriterForms.NEW;
-        return agents.isBeforeSwitch(beforeEpoch()) ? WriterForms.EARLIER : WriterForms.UNPROVEN;
-    }
-
     /// A switch ends an epoch, and any opening that is known here was applied in this one at the latest.
     private long beforeEpoch() {
         return certificates.epochs().current().firstHeight() - 1;
@@ -71,7 +65,7 @@ public final class Switchover {
 
     private void reviewHorizon() {
         if (agents.hasNewForms()) tenure.horizon().review();
-        else if (rosters.isProven() && writerForms() == WriterForms.EARLIER)
+        else if (rosters.isProven() && agents.isBeforeSwitch(beforeEpoch()))
             tenure.horizon().notInForce();
     }
 

@@ -97,7 +97,6 @@ public sealed interface Event {
     ///
     /// @param endedMicros when its payer heard that
     /// @param ignored whether the payee's system answers no offer of this id
-    /// @param leased whether an acceptance may end before its offer, as it does before version 4 of the rules
     record Offer(
             long atMicros,
             long sentMicros,
@@ -108,7 +107,6 @@ public sealed interface Event {
             List<String> verdicts,
             boolean ignored,
             boolean paidByAnother,
-            boolean leased,
             String payerHeard,
             String payeeHeard)
             implements Event {}

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import meridian.protocol.genesis.FourthRules;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.traffic.Api.Reply;
 
@@ -51,7 +50,6 @@ record SentOffer(Teller payer, UUID id, long sentMicros, long endedMicros, Strin
                         payee.verdictsOn(key),
                         Inbox.ignores(id),
                         isPaidByAnother,
-                        !FourthRules.holdUnder(payer.genesis().rulesVersion()),
                         status(),
                         outcome));
     }

@@ -1,5 +1,6 @@
 package meridian.testkit.chaos.traffic;
 
+import meridian.protocol.genesis.FourthRules;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.genesis.Genesis;
-import meridian.protocol.genesis.NewForms;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Gateways;
 import meridian.testkit.chaos.history.Plan;
@@ -66,7 +66,7 @@ public final class Traffic {
             SplittableRandom own = fresh.split();
             crew.repeat(Duration.ofMillis(200), () -> new Script(tellers, own).play());
         }
-        if (NewForms.holdUnder(genesis.rulesVersion())) startRemittances(tellers, crew, fresh);
+        if (FourthRules.holdUnder(genesis.rulesVersion())) startRemittances(tellers, crew, fresh);
     }
 
     private static void startRemittances(List<Teller> tellers, Crew crew, SplittableRandom fresh) {

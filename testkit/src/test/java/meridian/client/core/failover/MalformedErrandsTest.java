@@ -1,5 +1,6 @@
 package meridian.client.core.failover;
 
+import java.util.HexFormat;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -36,6 +37,8 @@ class MalformedErrandsTest {
                 Arguments.of(true, new byte[] {-1}),
                 Arguments.of(true, submit(new BitSet(), new byte[] {-1})),
                 Arguments.of(true, submit(BitSet.valueOf(new long[] {8}), new byte[0])),
+                // A spare of 5.0.0 asks for a lease.
+                Arguments.of(true, HexFormat.of().parseHex("0b0000000000000001000000000000000000000076")),
                 Arguments.of(false, new byte[] {-1}),
                 Arguments.of(false, Errand.encode(new Errand.Submitted(0, List.of(tooMany)))));
     }
