@@ -102,7 +102,7 @@ Payer and payee meet only in letters, whose bytes do not change. So each can be 
 
 | Step | In the product |
 |---|---|
-| 1. Delete the live paths for earlier rules, and put what finds earlier payments in one package | For messages between banks: [the lease and short offers are gone](messages-need-version-4.md). Not for `/v1/pacs.008` and `submit`, and there is no such package |
+| 1. Delete the live paths for earlier rules, and put what finds earlier payments in one package | [The live paths are gone](messages-need-version-4.md). What finds earlier payments is still in `Decider`, `Kinship` and their neighbours |
 | 2. The cheap gains, each timed by itself | No |
 | 3. One rule admits work | No |
 | 4. Shards, and the payer's machine | No |

@@ -1,9 +1,10 @@
-# Messages between banks need version 4 of the rules
+# Messages need version 4 of the rules
 
 A gateway of 5.0.0 on an upgraded ledger acted under the old rules at every start, until it had a proof. So it kept two kinds of `ref`, and two ways to let only one bank pay:
 a lease from its bank's writer, and a reservation on the ledger. The [new engine](engine.md) should have to carry neither the lease nor the short offer.
 
 A gateway now sends no message without proof of version 4. With no quorum to give that proof it answers 503, and on an older ledger 409.
+Nor does it pay a pacs.008 unasked, so it writes no short seal, no pointer for a name, no sequel and no id of 3.0.0. It still reads the seals, pointers and ids at any height.
 
 | What an earlier release may have left | What becomes of it |
 |---|---|

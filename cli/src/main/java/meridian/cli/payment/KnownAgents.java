@@ -15,7 +15,7 @@ final class KnownAgents {
     private KnownAgents() {}
 
     /// That of a gateway here, or else of the genesis. It counts as of tomorrow, since a gateway brings its own up to
-    /// date before it decides, and waits for the ledger's clock.
+    /// date before it decides.
     ///
     /// @param isNeeded whether the genesis will not do, since rows that the register may overrule would pick payees
     static AgentView within(Duration limit, Cluster cluster, boolean isNeeded) throws IOException {
@@ -25,6 +25,9 @@ final class KnownAgents {
                     + " submit the file again once one of this release sees a quorum");
         }
         AgentView known = body.isEmpty() ? AgentView.of(cluster.genesis()) : AgentsJson.read(Json.parse(body.get()));
+        if (body.isPresent() && known.cutOver() == null)
+            throw new CommandFailure(
+                    "payment messages need version 4 of the rules, to which this ledger has not switched; nothing was sent");
         long tomorrow = System.currentTimeMillis() + Duration.ofDays(1).toMillis();
         return new AgentView(known.register(), known.cutOver(), tomorrow);
     }

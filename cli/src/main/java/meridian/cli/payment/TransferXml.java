@@ -63,7 +63,7 @@ final class TransferXml implements PaymentFile {
     private boolean keepsExtras;
 
     TransferXml(Document document, Translator translator, @Nullable ZoneId stampZone, Spellings spellings) {
-        past = new Past(Past.ASSUMED.hasWon(), Past.ASSUMED.startedMs(), stampZone);
+        past = new Past(Past.ASSUMED.hasWon(), stampZone);
         unhandled = document.unhandled();
         payments = translator.translate(document.messages());
         payers = translator.payers();

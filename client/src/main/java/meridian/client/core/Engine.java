@@ -128,8 +128,7 @@ final class Engine implements Certificates.Listener, Tenure.Listener, EarlyCerti
         subscription = new Subscription(environment, certificates, nodes, tenure);
         results = new Results(tenure, early);
         assembler = new Assembler(environment, certificates, results);
-        spare = new Spare(
-                environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
+        spare = new Spare(environment, certificates, nodes, floor, fitness, tenure, early, this::readHead);
         reads = new Reads(environment, certificates, floor, queries, tenure, spare);
         feedPace = new FeedPace(loop);
         guests = new Guests(environment, tenure, fitness, reads);

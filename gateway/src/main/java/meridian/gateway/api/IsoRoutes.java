@@ -48,8 +48,6 @@ final class IsoRoutes {
     /// An id that a transaction's original may have, and the rival that carries it to the writer.
     private static final long BYTES_OF_A_KIN = 56;
 
-    private static final long STARTED_MS = System.currentTimeMillis();
-
     private static final FinalAnswers FINAL_ANSWERS = new FinalAnswers();
 
     private IsoRoutes() {}
@@ -95,6 +93,7 @@ final class IsoRoutes {
                         .mapToInt(message -> message.transactions().size())
                         .sum();
         charge(call, count);
+        requireFourthRules(call);
         // A BIC can change, so the founding roster will not do for one.
         boolean wasProven = call.gateway().hasProvenRoster();
         List<Payment> payments = translator.get().translate(document.messages());
@@ -138,6 +137,12 @@ final class IsoRoutes {
                 });
     }
 
+    /// With no quorum to say which rules hold, each transaction is answered as pending.
+    private static void requireFourthRules(Call call) {
+        if (call.gateway().agents().fourth() == null && call.rosterCheck() != Call.RosterCheck.FAILED)
+            throw call.rulesNotSwitched();
+    }
+
     static void charge(Call call, int transactions) {
         if (call.rosterCheck() == Call.RosterCheck.NOT_MADE)
             call.request()
@@ -173,6 +178,7 @@ final class IsoRoutes {
     /// The caller has its own directory, which it can correct.
     private static CompletionStage<Response> payTranslated(Call call) {
         List<Instruction> instructions = InstructionJson.read(call.request().body(), call.vocabulary());
+        requireFourthRules(call);
         holdKinOf(instructions, call);
         long startNanos = System.nanoTime();
         return settler(call)
@@ -215,7 +221,6 @@ final class IsoRoutes {
                 call.tenant().saltKeys(),
                 (keys, timeout) -> call.tenant().exchange().earlierPayments(keys, timeout),
                 FINAL_ANSWERS,
-                STARTED_MS,
                 call.tenant().iso().stampZone(),
                 System::nanoTime,
                 call.request().thread());

@@ -104,8 +104,7 @@ record Offering(
         public CompletableFuture<Decision> ask(int position, Decision.Pay pay, Seal seal) {
             int payee = payments.get(position).payeeBank();
             Instruction sent = pay.instruction();
-            LongFunction<Ticket> until =
-                    deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, deadlineMs);
+            LongFunction<Ticket> until = deadlineMs -> vouchers.issue(payee, pay.id(), sent.amount(), seal, deadlineMs);
             Ticket ticket = until.apply(sent.deadlineMs());
             tickets.put(position, ticket);
             var terms = new Offers.Terms(ticket.ref(), pay.id(), requireNonNull(sent.from()), payee, sent.amount());

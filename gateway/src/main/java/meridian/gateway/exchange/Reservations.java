@@ -1,6 +1,5 @@
 package meridian.gateway.exchange;
 
-import meridian.protocol.agent.CutOver;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import meridian.client.Status;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.BookkeepingIds;
+import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -150,10 +149,7 @@ final class Attempt {
 
     private CompletableFuture<Void> askAndWrite(int i, Asking asking) {
         CompletableFuture<Decision> asked = decisions[i] instanceof Decision.Pay pay
-                ? ledger.offLoop(asking.ask(
-                        i,
-                        pay,
-                        offered.computeIfAbsent(i, _ -> keys.seal(pay.content()))))
+                ? ledger.offLoop(asking.ask(i, pay, offered.computeIfAbsent(i, _ -> keys.seal(pay.content()))))
                 : completedFuture(decisions[i]);
         return asked.thenCompose(decision -> {
             decisions[i] = decision;
@@ -186,8 +182,6 @@ final class Attempt {
     /// Names are left to the writer. They are many, and what it finds under one is not paid, so no order is lost.
     /// A crowd's claim is not, since an earlier request may have made it for this very crowd.
     private CompletableFuture<List<Integer>> withAUsedId(List<Integer> some) {
-        // A pointer may lead to a transfer that moved nothing, and must not be written for a copy.
-        if (!decider.payers().hasLongSeals()) return completedFuture(some);
         Stream<UUID> claims = some.stream()
                 .flatMap(i -> decider.claimOfCrowd(instructions.get(i)).stream())
                 .map(Operation::id)
@@ -221,28 +215,25 @@ final class Attempt {
 
     /// Completes with those that a rival has overtaken.
     private CompletableFuture<List<Integer>> write(List<Integer> some, @Nullable Turn turn) {
-        Map<Integer, List<Operation>> pointers = pointersAfter(some);
-        List<Operation> all = pointers.values().stream().flatMap(List::stream).toList();
-        if (some.size() + all.size() <= Gateway.MAX_SUBMISSION) return write(some, pointers, turn);
-        // A pointer holds a copy back even before its transfer has paid.
-        return ledger.certified(all).thenCompose(_ -> write(some, Map.of(), turn));
+        Map<Integer, Operation> claims = claimsAfter(some);
+        if (some.size() + claims.size() <= Gateway.MAX_SUBMISSION) return write(some, claims, turn);
+        // A claim holds a copy back even before its transfers have paid.
+        return ledger.certified(List.copyOf(claims.values())).thenCompose(_ -> write(some, Map.of(), turn));
     }
 
-    /// By the transaction that they follow. A crowd's claim follows the last of it, since it is a rival of each.
-    private Map<Integer, List<Operation>> pointersAfter(List<Integer> some) {
-        var pointers = new TreeMap<Integer, List<Operation>>();
-        var claims = new HashSet<Operation>();
+    /// By the transaction that it follows. That is the last of its crowd, since the claim is a rival of each.
+    private Map<Integer, Operation> claimsAfter(List<Integer> some) {
+        var claims = new TreeMap<Integer, Operation>();
+        var made = new HashSet<Operation>();
         for (int i : some.reversed()) {
             if (decisions[i] instanceof Decision.Rejection || resent.contains(i)) continue;
-            var own = new ArrayList<>(decider.pointersTo(decisions[i].id(), instructions.get(i)));
-            decider.claimOfCrowd(instructions.get(i)).filter(claims::add).ifPresent(own::add);
-            pointers.put(i, own);
+            decider.claimOfCrowd(instructions.get(i)).filter(made::add).ifPresent(claim -> claims.put(i, claim));
         }
-        return pointers;
+        return claims;
     }
 
     private CompletableFuture<List<Integer>> write(
-            List<Integer> some, Map<Integer, List<Operation>> pointers, @Nullable Turn turn) {
+            List<Integer> some, Map<Integer, Operation> claims, @Nullable Turn turn) {
         var rivals = new ArrayList<Rival>();
         var operations = new OperationsBuilder(decider.bank(), 2 * some.size());
         var positions = new ArrayList<Integer>(some.size());
@@ -257,7 +248,7 @@ final class Attempt {
             salts.add(seal.salt());
             positions.add(operations.count());
             operations.addSealed(write.operation(seal, decider.payers()));
-            pointers.getOrDefault(i, List.of()).forEach(operations::add);
+            if (claims.containsKey(i)) operations.add(claims.get(i));
         }
         return ledger.submit(operations.packed(), rivals, turn).thenApply(all -> {
             List<Answer> answers = positions.stream().map(all::get).toList();
@@ -370,8 +361,6 @@ final class Attempt {
                             ? onceSaved(found, stored.get(found.id())).thenAccept(settled -> answer(i, settled))
                             : CompletableFuture.allOf();
                 })
-                .thenCompose(_ -> ledger.certified(sequelsBefore(decisions[i], stored.values())))
-                .thenRun(() -> {})
                 .exceptionally(failure -> {
                     answer(i, unavailable(decisions[i].id(), failure));
                     return null;
@@ -387,16 +376,6 @@ final class Attempt {
                 || !IdentifierCheck.announcesMessage(transfer.reference())) return completedFuture(found);
         return ledger.offLoop(ledger.storedBy(BookkeepingIds.ofKeptMessage(found.id()), LedgerCalls.NEWEST))
                 .thenApply(mark -> mark.isPresent() ? found : found.stillPending(Settlement.NOT_SAVED));
-    }
-
-    /// Only release 4.0.0 reads them.
-    private List<Operation> sequelsBefore(Decision decision, Collection<Stored> kindred) {
-        boolean pays = decision instanceof Decision.Pay || decision instanceof Decision.Accepted;
-        if (!pays || !decider.payers().hasSwitched() || decider.payers().hasLongSeals()) return List.of();
-        return kindred.stream()
-                .filter(each -> !each.outcome().isApplied() && each.pointsTo() == null)
-                .map(each -> Stored.sequelTo(each.id()))
-                .toList();
     }
 
     /// Adds what an id holds, and what that points to.

@@ -41,14 +41,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     /// What counts only on a ledger that an earlier release has run.
     ///
     /// @param hasWon see [WonAgents]
-    /// @param startedMs a time after all that releases before 3.0.0 paid
     /// @param zone of a `CreDtTm` that has no offset, if it is known
-    public record Past(
-            Predicate<Agent> hasWon,
-            long startedMs,
-            @Nullable ZoneId zone) {
+    public record Past(Predicate<Agent> hasWon, @Nullable ZoneId zone) {
         /// For a rehearsal, which asks no gateway.
-        public static final Past ASSUMED = new Past(_ -> true, 0, null);
+        public static final Past ASSUMED = new Past(_ -> true, null);
     }
 
     /// For a transaction none of whose [#idsOf] is used.
@@ -121,12 +117,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return new Kinship(sent, payers).idsLeft();
     }
 
-    /// What goes to the ledger with its transfer under this id.
-    public List<Operation> pointersTo(UUID id, Instruction sent) {
-        return new Kinship(sent, payers).pointersTo(id);
-    }
-
-    /// What goes there once for its whole crowd: see [Crowds].
+    /// What goes to the ledger once for its whole crowd: see [Crowds].
     public Optional<Operation> claimOfCrowd(Instruction sent) {
         return new Kinship(sent, payers).claimOfItsCrowd();
     }
@@ -147,9 +138,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     private @Nullable UUID announcementId(Instruction sent) {
-        return sent.obstacle() == Obstacle.SETTLED_ELSEWHERE && payers.hasSwitched()
-                ? sent.identity().announcementId()
-                : null;
+        return sent.obstacle() == Obstacle.SETTLED_ELSEWHERE ? sent.identity().announcementId() : null;
     }
 
     /// Whether it matters that this bank has won the debtor's agent.
@@ -160,24 +149,12 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 && (cutOver == null || ageOf(identity).mayBeOlderThan(cutOver.timeMillis()));
     }
 
-    /// Before the switch, the ledger time that must be proven first. A gateway may not know yet that the cut-over has
-    /// come, so it settles only what any that does know will hold, or will settle under the same id at the same
-    /// bank.
-    long provenMsNeededBy(Identity identity) {
-        boolean neverChanges = identity.hasUetr()
-                && payers.isWhollyFixedAt(bank, identity.debtorAgent())
-                && payers.isWhollyFixedAt(bank, identity.payerAgent());
-        // With no stamp it waits for any proof at all.
-        if (!neverChanges) return Math.max(1, ageOf(identity).earliestMs());
-        return identity.transactionId().isEmpty() ? Long.MIN_VALUE : 1;
-    }
-
     private Decision decide(Instruction sent, UUID id) {
         Obstacle why = whyOnlyLooks(sent);
         if (why == null && sent.identity().isFlagged() && !sent.identity().isNamed()) why = Obstacle.POSSIBLE_DUPLICATE;
         if (why != null) return new Decision.Wait(id, why);
-        Hash content = payers.hasSwitched() ? sent.content() : sent.formerContent();
-        why = payers.hasSwitched() && sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
+        Hash content = sent.content();
+        why = sent.twins().byId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : sent.obstacle();
         if (why == null) return new Decision.Pay(id, content, sent);
         return rejecting.rejects(why)
                 ? new Decision.Reject(Objects.requireNonNullElse(announcementId(sent), id), content, why)
@@ -188,16 +165,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     private @Nullable Obstacle whyOnlyLooks(Instruction sent) {
         Obstacle why = whyNotPayer(sent.identity());
         if (why != null) return sent.obstacle() != null && sent.obstacle().isAboutPayer() ? sent.obstacle() : why;
-        if (isHeld(sent.identity())) return Obstacle.BEFORE_CUT_OVER;
-        // A gateway of 3.0.0 may yet pay them.
-        return !payers.hasSwitched() && sent.twins().byTidyId() ? Obstacle.IDENTIFIERS_NOT_UNIQUE : null;
+        return isHeld(sent.identity()) ? Obstacle.BEFORE_CUT_OVER : null;
     }
 
     private @Nullable Obstacle whyNotPayer(Identity identity) {
-        if (!payers.hasSwitched()) {
-            if (!wasPayer(identity)) return Obstacle.AGENT_NOT_REGISTERED;
-            return provenMsNeededBy(identity) > payers.view().timeMillis() ? Obstacle.NOT_YET_DUE : null;
-        }
         int payer = payers.bankOf(identity);
         if (payer != bank) return payer < 0 ? Obstacle.AGENT_NOT_REGISTERED : Obstacle.OTHER_PAYER;
         return payers.isDue(identity) ? null : Obstacle.NOT_YET_DUE;
@@ -210,12 +181,12 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     private boolean isHeld(Identity identity) {
-        if (!payers.isUpgraded()) return false;
+        CutOver cutOver = payers.view().cutOver();
+        // Only a rehearsal can lack it, since nothing is settled with no proof of the switch.
+        if (cutOver == null || cutOver.isNone()) return false;
         boolean keepsIdAndBank = identity.hasUetr() && wasPayer(identity);
         if (keepsIdAndBank && payers.isFounder(identity.debtorAgent())) return false;
-        CutOver cutOver = payers.view().cutOver();
         Age age = ageOf(identity);
-        if (cutOver == null) return payers.genesis().admitsEarlierReleases() && age.isOlderThan(past.startedMs);
         return keepsIdAndBank ? age.mayBeStampedBy(cutOver.timeMillis()) : age.mayBeOlderThan(cutOver.timeMillis());
     }
 
@@ -266,7 +237,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     private UUID ownId(Identity identity) {
-        return payers.hasSwitched() ? identity.id(payers.genesis().roster()) : identity.tidyId();
+        return identity.id(payers.genesis().roster());
     }
 
     private static boolean hasPaidAsMuch(Stored stored, Instruction sent) {

@@ -22,9 +22,8 @@ public final class IdentifierCheck {
 
     private IdentifierCheck() {}
 
-    /// A short seal has no room for it.
     static Reference addedTo(Reference seal, UUID id, Identity identity, boolean isBankTransfer) {
-        if (!seal.isLongSeal() || identity.identifiers().isEmpty()) return seal;
+        if (identity.identifiers().isEmpty()) return seal;
         var bytes = ByteBuffer.wrap(seal.bytes()).position(AT);
         for (String name : List.of(identity.instructionId(), identity.endToEndId(), identity.transactionId()))
             bytes.putShort(checkOf(id, name));

@@ -50,11 +50,6 @@ final class Ids {
         return derived(Sha256.of("announcement-id/1", out -> out.text(uetr.toString())));
     }
 
-    /// Is cancelled before a kindred of a rejected transaction is paid.
-    static UUID ofSequel(UUID rejected) {
-        return derived(Sha256.of("sequel-id/1", out -> out.text(rejected.toString())));
-    }
-
     /// The id of a return. It has a name or a message's id, and the other is empty.
     static UUID ofReturn(String original, String name, String messageId) {
         return derived(

@@ -115,30 +115,15 @@ final class Kinship {
         agentKind = identity.agentKind(payers.genesis().roster());
     }
 
-    /// What its transfer's seal is to carry. A return's short one has none, which is how its payee knows it.
+    /// What its transfer's seal is to carry.
     Seal.Names names() {
-        boolean isLong = payers.hasLongSeals();
-        List<Long> carried = left().stream()
-                .limit(isLong ? SealNames.MOST : identity.isReturn() ? 0 : 1)
-                .toList();
-        return new Seal.Names(
-                carried,
-                Naming.of(identity) == Naming.BOTH,
-                isLong,
-                !isLong && !identity.identifiers().isEmpty());
+        return new Seal.Names(left().stream().limit(SealNames.MOST).toList(), Naming.of(identity) == Naming.BOTH);
     }
 
     /// The ids that paying it uses, beside its own.
     List<UUID> idsLeft() {
         return Stream.concat(left().stream().map(this::idOf), claimOfItsCrowd().map(Operation::id).stream())
                 .toList();
-    }
-
-    /// They go with its transfer under this id, one for each name. A writer of 4.0.0 does not see the one in a
-    /// short seal, and a later writer finds that taken and signs no cancel for it.
-    List<Operation> pointersTo(UUID id) {
-        if (payers.hasLongSeals()) return List.of();
-        return left().stream().map(name -> Stored.pointer(idOf(name), id)).toList();
     }
 
     /// Goes with the transfers of a crowd, and takes their message's name for that crowd alone.

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +26,6 @@ import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
-import meridian.protocol.agent.AgentView;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
@@ -97,27 +95,6 @@ final class LedgerCalls {
         return refresh().thenRun(() -> {
             if (gateway.agents().fourth() == null)
                 throw new UnavailableException("the gateway has no proof of version 4 of the rules");
-        });
-    }
-
-    /// Before the switch, completes once the proven ledger time has passed those of these times that are near, or half
-    /// of the time left has gone.
-    CompletableFuture<?> timeReaching(long[] timesMs) {
-        if (Arrays.stream(timesMs).allMatch(time -> time <= gateway.agents().timeMillis()))
-            return completedFuture(timesMs);
-        return timeReaching(timesMs, timeLeft().dividedBy(2)).handleAsync((_, _) -> timesMs, executor);
-    }
-
-    private CompletableFuture<Void> timeReaching(long[] timesMs, Duration reserve) {
-        return gateway.confirmRoster(timeLeft().minus(reserve)).thenCompose(_ -> {
-            AgentView view = gateway.agents();
-            Duration patience = timeLeft().minus(reserve);
-            long reach = view.timeMillis() + patience.toMillis();
-            boolean isNear = Arrays.stream(timesMs).anyMatch(time -> time > view.timeMillis() && time < reach);
-            if (view.cutOver() != null || !isNear) return CompletableFuture.allOf();
-            return gateway.withOwnFloor()
-                    .certifiedHeight(gateway.status().height() + 1, patience)
-                    .thenCompose(_ -> timeReaching(timesMs, reserve));
         });
     }
 

@@ -30,10 +30,9 @@ final class MeaningCheck {
 
     /// They are left out unless all fit.
     static Seal.Names addedTo(Seal.Names names, List<Meaning> meanings, Seal seal) {
-        if (!names.isLong() || names.all().size() + meanings.size() > SealNames.MOST) return names;
+        if (names.all().size() + meanings.size() > SealNames.MOST) return names;
         Stream<Long> checks = meanings.stream().map(each -> checkOf(each, seal.reference(), seal.checkKey()));
-        return new Seal.Names(
-                Stream.concat(names.all().stream(), checks).toList(), names.isAliasFirst(), true, names.hasPointers());
+        return new Seal.Names(Stream.concat(names.all().stream(), checks).toList(), names.isAliasFirst());
     }
 
     /// @param key see [Seal#checkKey]

@@ -24,7 +24,7 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return new Payers(genesis, genesis.roster(), AgentView.of(genesis));
     }
 
-    /// Until then the ids and the payers of release 3.0.0 hold.
+    /// Until then the directory said which bank pays, as it must for a proof of that time.
     boolean hasSwitched() {
         return view.cutOver() != null;
     }
@@ -94,13 +94,6 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
     int bankFixedBy(Agent agent) {
         String name = agent.bankFixedBy(genesis.roster());
         return name == null || agent.restsOnSharedBic(genesis.roster(), roster) ? NONE : indexOf(name);
-    }
-
-    /// Whether each of its identifiers fixes this bank, so that no register can give any of them to another.
-    boolean isWhollyFixedAt(int bank, Agent agent) {
-        return bankFixedBy(agent) == bank
-                && (agent.bic().isEmpty() || bankFixedBy(new Agent(agent.bic(), "", "")) == bank)
-                && agent.members().stream().allMatch(member -> bankFixedBy(new Agent("", member.id(), "")) == bank);
     }
 
     /// Whether it is a founder by its own name or BIC, which every release has paid at that bank alone.

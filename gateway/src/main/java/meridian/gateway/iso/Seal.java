@@ -45,12 +45,12 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     private static final int CODE_AT = Reference.MAX_BYTES - 4;
     private static final int HASH_BYTES = Reference.MAX_BYTES - Short.BYTES - Integer.BYTES;
 
-    /// By which a copy finds a payment: see [Kinship]. A long seal has them after its 32 bytes. A short one has at most
-    /// one, in place of some of the hash.
+    /// By which a copy finds a payment: see [Kinship]. A long seal has them after its 32 bytes. The short ones of
+    /// earlier
+    /// releases have at most one, in place of some of the hash.
     ///
     /// @param isAliasFirst whether the first is its `TxId`'s beside a UETR, by which a return may quote it
-    /// @param hasPointers whether the seal is short, and cancels hold the rest
-    record Names(List<Long> all, boolean isAliasFirst, boolean isLong, boolean hasPointers) {}
+    record Names(List<Long> all, boolean isAliasFirst) {}
 
     public Seal(Reference reference, String salt, int mask) {
         this(reference, salt, mask, 0);
@@ -73,17 +73,10 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     /// @param schema see [Variants#version]
     /// @param isAccepted by the payee's bank
     Reference paying(int schema, boolean isAccepted, Names names) {
-        int version = names.hasPointers ? schema ^ POINTED_TO : schema;
-        if (names.isLong ? !names.isAliasFirst : names.all.isEmpty()) {
-            Reference plain =
-                    isAccepted ? tagged(ACCEPTED, version) : version == 0 ? reference : tagged(VERSIONED, version);
-            return names.isLong ? lengthened(plain, names.all) : plain;
-        }
-        Reference named = tagged(isAccepted ? NAMED_AND_ACCEPTED : NAMED, version);
-        if (names.isLong) return lengthened(named, names.all);
-        return Reference.of(ByteBuffer.wrap(named.bytes())
-                .putLong(NAME_AT, names.all.getFirst())
-                .array());
+        Reference head = names.isAliasFirst
+                ? tagged(isAccepted ? NAMED_AND_ACCEPTED : NAMED, schema)
+                : isAccepted ? tagged(ACCEPTED, schema) : schema == 0 ? reference : tagged(VERSIONED, schema);
+        return lengthened(head, names.all);
     }
 
     private static Reference lengthened(Reference head, List<Long> tail) {

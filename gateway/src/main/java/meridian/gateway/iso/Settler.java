@@ -24,9 +24,9 @@ import meridian.gateway.iso.Decider.Rejecting;
 import org.jspecify.annotations.Nullable;
 
 /// Settles transactions so that every final answer is certified, and is about the transaction that was sent. It finds
-/// out what a [Decider] must know of the ledger, and an [Attempt] carries the decisions out.
+/// out what a [Decider] must know of the ledger, and an [Attempt] carries the decisions out. With no proof of version 4
+/// of the rules it settles nothing.
 ///
-/// @param startedMs when this process began
 /// @param zone of a `CreDtTm` that has no offset, if it is known
 /// @param nanoTime the clock that timeouts run by
 /// @param executor runs the work that is too much for the gateway's loop
@@ -35,7 +35,6 @@ public record Settler(
         SaltKeys keys,
         EarlierPayments earlier,
         FinalAnswers finals,
-        long startedMs,
         @Nullable ZoneId zone,
         LongSupplier nanoTime,
         Executor executor) {
@@ -55,7 +54,7 @@ public record Settler(
     /// Completes on the executor with a settlement for each instruction, by the timeout at the latest.
     public CompletableFuture<List<Settlement>> settle(
             List<Instruction> instructions, Rejecting rejecting, @Nullable Turn turn, Await await, Duration timeout) {
-        return run(instructions, rejecting, false, false, await, timeout, Recollection.NONE, attempt -> attempt.settle(turn));
+        return run(instructions, rejecting, false, await, timeout, Recollection.NONE, attempt -> attempt.settle(turn));
     }
 
     /// The same, but it pays only what the payee's bank accepts. When the caller's patience ends, it answers with what
@@ -66,7 +65,7 @@ public record Settler(
         Recollection known = finals.at(gateway, keys, await);
         var begun = new AtomicReference<Attempt>();
         CompletableFuture<List<Settlement>> answer = completedFuture(instructions)
-                .thenCompose(all -> run(all, Rejecting.ALL, true, makesOffers, await, timeout, known, attempt -> {
+                .thenCompose(all -> run(all, Rejecting.ALL, makesOffers, await, timeout, known, attempt -> {
                     begun.set(attempt);
                     return attempt.askAndSettle(asking);
                 }))
@@ -131,18 +130,15 @@ public record Settler(
     private CompletableFuture<List<Settlement>> run(
             List<Instruction> instructions,
             Rejecting rejecting,
-            boolean isMessage,
             boolean makesOffers,
             Await await,
             Duration timeout,
             Recollection known,
             Function<Attempt, CompletableFuture<List<Settlement>>> way) {
         var ledger = new LedgerCalls(gateway, earlier, nanoTime, executor, await, timeout);
-        return (isMessage ? ledger.fourthRules() : CompletableFuture.allOf())
+        return ledger.fourthRules()
                 .thenCompose(_ -> upToDate(instructions, ledger))
-                .thenCompose(_ -> gateway.agents().cutOver() == null
-                        ? CompletableFuture.allOf()
-                        : keys.deposit().agree(gateway.post(), ledger, makesOffers))
+                .thenCompose(_ -> keys.deposit().agree(gateway.post(), ledger, makesOffers))
                 .thenCompose(_ -> {
                     Payers payers = payersAt(gateway);
                     List<Agent> claimed = instructions.stream()
@@ -167,35 +163,17 @@ public record Settler(
     }
 
     private Decider decider(Payers payers, Rejecting rejecting, Set<Agent> won) {
-        return new Decider(payers, gateway.bank(), rejecting, new Past(won::contains, startedMs, zone));
+        return new Decider(payers, gateway.bank(), rejecting, new Past(won::contains, zone));
     }
 
-    /// An agent may have been registered a moment ago, or a day may have begun. Before the switch, it waits for the
-    /// ledger's clock to pass the transactions' stamps. Without a quorum it goes on with what it knows.
+    /// An agent may have been registered a moment ago, or a day may have begun. Without a quorum it goes on with what
+    /// it knows.
     private CompletableFuture<?> upToDate(List<Instruction> instructions, LedgerCalls ledger) {
         Payers known = payersAt(gateway);
-        List<Identity> toWrite = instructions.stream()
+        boolean isStale = instructions.stream()
                 .filter(each -> each.obstacle() == null || each.obstacle().canReject())
                 .map(Instruction::identity)
-                .toList();
-        if (!known.hasSwitched()) {
-            Decider decider = decider(known, Rejecting.ALL, Set.of());
-            long[] needed =
-                    toWrite.stream().mapToLong(decider::provenMsNeededBy).toArray();
-            return gateway.hasNewForms() ? ledger.refresh() : ledger.timeReaching(needed);
-        }
-        // With no proof yet it cannot know that its seals may be long.
-        boolean isStale = (known.view().timeMillis() == 0 && !known.hasLongSeals())
-                || (!known.hasLongSeals()
-                        && instructions.stream()
-                                .anyMatch(each ->
-                                        ShortSeals.mayHaveEndedUnseen(known.view(), paidAtMs(each))))
-                || toWrite.stream().anyMatch(each -> known.bankOf(each) != gateway.bank() || !known.isDue(each));
+                .anyMatch(each -> known.bankOf(each) != gateway.bank() || !known.isDue(each));
         return isStale ? ledger.refresh() : completedFuture(known);
-    }
-
-    /// As far as it shows. With no quorum, it must be refused at once.
-    private long paidAtMs(Instruction sent) {
-        return gateway.status().quorum() ? Age.of(sent.identity(), zone).earliestMs() : 0;
     }
 }

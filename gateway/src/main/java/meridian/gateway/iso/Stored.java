@@ -23,12 +23,6 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
         return operation.id();
     }
 
-    /// Goes before a transfer that may be a copy of what was rejected under this id, since a request that quotes their
-    /// `TxId` may then mean either.
-    public static Operation sequelTo(UUID rejected) {
-        return new Operation.Cancel(Ids.ofSequel(rejected));
-    }
-
     static Operation pointer(UUID from, UUID to) {
         var bytes = ByteBuffer.allocate(POINTER_BYTES).put(POINTER);
         bytes.putLong(to.getMostSignificantBits()).putLong(to.getLeastSignificantBits());

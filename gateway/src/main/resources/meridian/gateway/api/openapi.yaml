@@ -445,6 +445,7 @@ paths:
           content: { application/xml: { schema: { type: string } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
+        "409": { $ref: "#/components/responses/Invalid" }
         default: { $ref: "#/components/responses/Error" }
   /v1/pacs.008/transactions:
     post:
@@ -473,6 +474,7 @@ paths:
                 items: { $ref: "#/components/schemas/Outcome" }
         "400": { $ref: "#/components/responses/Invalid" }
         "403": { $ref: "#/components/responses/Invalid" }
+        "409": { $ref: "#/components/responses/Invalid" }
         default: { $ref: "#/components/responses/Error" }
   /v1/directory/reload:
     post:

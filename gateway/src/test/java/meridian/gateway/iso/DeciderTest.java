@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -83,37 +84,6 @@ class DeciderTest {
         assertEquals(expected, said(read(name.equals("UETR") ? UETR : txId("T"), agent, created, date)));
     }
 
-    @ParameterizedTest
-    @CsvSource(textBlock = """
-        UETR, founder,  2027-01-08T12:00:01Z, pay
-        TxId, founder,  2027-01-08T12:00:00Z, pay
-        TxId, founder,  2027-01-08T12:00:01Z, not_yet_due
-        UETR, WONNDEFF, 2027-01-08T12:00:00Z, pay
-        UETR, WONNDEFF, 2027-01-08T12:00:01Z, not_yet_due
-        UETR, MOVEDEFF, 2027-01-08T12:00:00Z, agent_not_registered
-        """)
-    void beforeTheSwitchABankPaysItsOwnAgentsUpToTheTimeThatItHasProven(
-            String name, String agent, String created, String expected) {
-        cutOver = null;
-        assertEquals(expected, said(read(name.equals("UETR") ? UETR : txId("T"), agent, created, "2027-01-08")));
-    }
-
-    /// It has restarted, and cannot tell that the rules switched long ago. Another bank may have paid by the BIC.
-    @ParameterizedTest
-    @CsvSource(textBlock = """
-        member=$0,                   2027-01-08T12:00:01Z, pay
-        member=bank:$0,              '',                   pay
-        bic=MOVEDEFF member=bank:$0, 2027-01-08T12:00:01Z, not_yet_due
-        bic=MOVEDEFF member=$0,      2027-01-08T12:00:01Z, not_yet_due
-        bic=WONNDEFF,                '',                   not_yet_due
-        """)
-    void aGatewayThatHasProvenNothingPaysOnlyWhatNoRegisterCanGiveToAnother(
-            String agent, String created, String expected) {
-        cutOver = null;
-        provenMs = 0;
-        assertEquals(expected, said(read(UETR, agent, created, "2027-01-08")));
-    }
-
     @Test
     void aZoneLetsAStampWithNoOffsetThrough() {
         zone = ZoneId.of("Europe/Berlin");
@@ -124,20 +94,13 @@ class DeciderTest {
     @Test
     void whatWasPaidBeforeTheSwitchIsRepeatedUnderItsFormerIdThoughItIsRestamped() {
         cutOver = null;
-        UUID former = carryOut(fresh(txId("T"), "2027-01-08T11:00:00Z"));
+        UUID former = payWithNoName(fresh(txId("T"), "2027-01-08T11:00:00Z"));
         cutOver = new CutOver(100, NOON);
 
         Instruction restamped = fresh(txId("T"), "2027-01-08T13:00:00Z");
         assertNotEquals(former, decider().decide(restamped).id());
         assertEquals("ACSC", said(restamped));
         assertEquals(former, decide(restamped).id());
-    }
-
-    @Test
-    void aGatewayThatHasYetToLearnOfTheSwitchRepeatsWhatAnotherHasPaid() {
-        carryOut(fresh(txId("T"), "2027-01-08T13:00:00Z"));
-        cutOver = null;
-        assertEquals("ACSC", said(fresh(txId("T"), "2027-01-08T11:00:00Z")));
     }
 
     /// The first copy has a `TxId` and no UETR. A time stands for a `CreDtTm` and no settlement date.
@@ -169,9 +132,8 @@ class DeciderTest {
     @Test
     void whatWasPaidBeforeTheSwitchIsNotPaidAgainWithAUetr() {
         cutOver = null;
-        carryOut(fresh(txId("T"), "2027-01-08T11:00:00Z"));
+        payWithNoName(fresh(txId("T"), "2027-01-08T11:00:00Z"));
         Instruction copy = fresh(txId("T") + UETR, "2027-01-08T11:00:00Z");
-        assertEquals("PDNG possible_duplicate", said(copy));
         cutOver = new CutOver(100, NOON);
         assertEquals("PDNG possible_duplicate", said(copy));
     }
@@ -189,7 +151,6 @@ class DeciderTest {
     void whatTheThirdReleasePaidHoldsItsLikeOfThatDayAndTheNext() {
         cutOver = null;
         payWithNoName(fresh("<EndToEndId>E</EndToEndId>" + txId("T"), "2027-01-08T11:00:00Z"));
-        assertEquals("PDNG possible_duplicate", said(fresh(txId("T"), "2027-01-08T11:00:00Z")));
 
         cutOver = new CutOver(100, NOON);
         Instruction copy = fresh(txId("T"), "2027-01-08T13:00:00Z");
@@ -207,7 +168,6 @@ class DeciderTest {
     void whatTheSecondReleasePaidWithSurplusSpacesKeepsItsStatusOnceTidied() {
         cutOver = null;
         payWithNoName(fresh(txId("T  1"), "2027-01-08T11:00:00Z"));
-        assertEquals("ACSC", said(fresh(txId("T 1"), "2027-01-08T11:00:00Z")));
         cutOver = new CutOver(100, NOON);
         assertEquals("ACSC", said(fresh(txId("T 1"), "2027-01-08T13:00:00Z")));
     }
@@ -237,7 +197,8 @@ class DeciderTest {
     void soDoesOneThatItsVerdictSentToAnotherAccount() {
         cutOver = CutOver.NONE;
         Instruction sent = dated(UETR, "2027-01-08");
-        Reference seal = KEYS.seal(sent.content()).paying(0, true, new Seal.Names(List.of(), false, false, false));
+        Reference seal = new Reference(
+                "0c00" + KEYS.seal(sent.content()).reference().hex().substring(4));
         var other = new AccountId(1, 9);
         store(new Operation.Transfer(decide(sent).id(), FROM, other, 100, NOON, seal, false), false);
         assertEquals("PDNG possible_duplicate", said(dated(txId("NOTPROVIDED"), "2027-01-08")));
@@ -276,10 +237,8 @@ class DeciderTest {
         Instruction spaced = fresh(txId("T  1"), "2027-01-08T11:00:00Z");
         UUID paid = spaced.identity().formerId();
         store(new Operation.Cancel(spaced.identity().tidyId(), new Reference("0b" + Ids.compact(paid))), false);
-        store(
-                new Decision.Pay(paid, spaced.formerContent(), spaced)
-                        .operation(KEYS.seal(spaced.formerContent()), payers()),
-                false);
+        Reference seal = KEYS.seal(spaced.formerContent()).reference();
+        store(new Operation.Transfer(paid, FROM, TO, 100, Operation.NO_DEADLINE, seal, false), false);
 
         for (String spacing : List.of("T 1", "T  1", "T   1")) {
             Instruction copy = fresh(txId(spacing), "2027-01-08T13:00:00Z");
@@ -318,19 +277,6 @@ class DeciderTest {
         assertEquals("RJCT cancelled", said(flawed));
     }
 
-    /// That writer knows an operation only by its id, and not by the name in its seal.
-    @Test
-    void aWriterOfTheFourthReleaseIsSentAnIdThatACopyLooksUnder() {
-        Instruction original = dated(txId("T") + UETR, "2027-01-09");
-        List<UUID> sought = decider().idsOf(dated(txId("T"), "2027-01-09"));
-        assertEquals(
-                1,
-                decider().pointersTo(decide(original).id(), original).stream()
-                        .map(Operation::id)
-                        .filter(sought::contains)
-                        .count());
-    }
-
     /// Were these to change, a resend would be paid again. They were worked out from `docs/formats/gateway.md`.
     @Test
     void theIdsAreFixed() {
@@ -341,18 +287,28 @@ class DeciderTest {
         assertEquals("e482079b-af0b-862a-bd17-e9391777c110", identity.formerId().toString());
     }
 
+    /// As 5.0.0 did before version 4 of the rules, with a short seal that ends in its first name.
     private UUID carryOut(Instruction sent) {
-        var write = (Decision.Write) decide(sent);
-        store(write.operation(KEYS.seal(write.content()), payers()), false);
-        return write.id();
+        var pay = (Decision.Pay) decide(sent);
+        long name = new Kinship(sent, payers()).names().all().getFirst();
+        byte[] seal = ByteBuffer.wrap(KEYS.seal(pay.content()).reference().bytes())
+                .putShort((short) 0x0F80)
+                .putLong(Reference.MAX_BYTES - Long.BYTES, name)
+                .array();
+        store(
+                new Operation.Transfer(
+                        pay.id(), FROM, TO, sent.amount(), Operation.NO_DEADLINE, Reference.of(seal), false),
+                false);
+        return pay.id();
     }
 
-    /// As earlier releases did.
-    private void payWithNoName(Instruction sent) {
-        var pay = (Decision.Pay) decider().decide(sent);
-        UUID id = cutOver == null ? sent.identity().formerId() : pay.id();
-        Reference seal = KEYS.seal(pay.content()).reference();
+    /// As earlier releases did: those up to 3.0.0 if there is no cut-over yet.
+    private UUID payWithNoName(Instruction sent) {
+        UUID id = cutOver == null ? sent.identity().formerId() : sent.identity().id(genesis.roster());
+        Reference seal = KEYS.seal(cutOver == null ? sent.formerContent() : sent.content())
+                .reference();
         store(new Operation.Transfer(id, FROM, TO, sent.amount(), Operation.NO_DEADLINE, seal, false), false);
+        return id;
     }
 
     private void store(Operation operation, boolean isOfFirstRelease) {
@@ -385,7 +341,7 @@ class DeciderTest {
 
     private Decider decider() {
         return new Decider(
-                payers(), 0, Rejecting.ALL, new Past(agent -> agent.bic().startsWith("WONN"), 0, zone));
+                payers(), 0, Rejecting.ALL, new Past(agent -> agent.bic().startsWith("WONN"), zone));
     }
 
     private Payers payers() {

@@ -57,7 +57,6 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
-import meridian.protocol.operation.SealNames;
 import meridian.protocol.port.Loop;
 import meridian.testkit.invariant.Agreement;
 import meridian.testkit.invariant.Agreement.Offer;
@@ -116,7 +115,7 @@ public final class BankSystems {
         }
 
         Settler settler() {
-            return new Settler(core, keys, new FeedSearch(core), finals, 0, null, loop::nanoTime, loop::post);
+            return new Settler(core, keys, new FeedSearch(core), finals, null, loop::nanoTime, loop::post);
         }
     }
 
@@ -153,21 +152,11 @@ public final class BankSystems {
                         && !returned.contains(used)
                         && !marks.contains(used)
                         && !reservesAnOffer(operation)
-                        && !pointsToAPayment(bank, operation)
                         && !claimsAReturn(bank, operation)
                         && !deposits.containsValue(used.id())) continue;
                 var _ = consortium.checker().banks().submitted(bank, machine + " by offer", operation, Await.DEFAULT);
             }
         });
-    }
-
-    private boolean pointsToAPayment(int bank, Operation operation) {
-        if (!(operation instanceof Operation.Cancel cancel)
-                || cancel.id().getMostSignificantBits() != SealNames.ID_HIGH) return false;
-        String hex = cancel.reference().hex();
-        if (!hex.matches("0b.{32}")) return false;
-        var target = new Offer(bank, Pacs002.idIn(hex.substring(2)));
-        return agreement.wasMade(target) || returned.contains(target);
     }
 
     private static boolean reservesAnOffer(Operation operation) {

@@ -26,7 +26,6 @@ import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
-import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -73,7 +72,6 @@ record MessageDesk(World world, int bank) {
                             KEYS,
                             new FeedSearch(gateway.core()),
                             new FinalAnswers(),
-                            0,
                             null,
                             world.scheduler()::nowNanos,
                             Runnable::run)
@@ -89,7 +87,7 @@ record MessageDesk(World world, int bank) {
         });
     }
 
-    /// Tells the checker what may be submitted, whatever the gateway learns of the switch and the register.
+    /// Tells the checker what may be submitted, whatever the gateway learns of the register.
     private void announce(Instruction instruction, Payers known, SimGateway gateway) {
         String bic = instruction.identity().debtorAgent().bic();
         AgentRegister register = AgentRegister.founding(known.roster())
@@ -100,24 +98,17 @@ record MessageDesk(World world, int bank) {
                                         AgentKey.bic(bic),
                                         AgentEntry.EARLIEST,
                                         known.roster().nameOfBank(bank))));
-        for (CutOver cutOver : new CutOver[] {null, CutOver.NONE, CutOver.foundedOn(FourthRules.VERSION)}) {
-            var view = new AgentView(register, cutOver, AFTER_EVERY_DATE);
-            var decider =
-                    new Decider(new Payers(known.genesis(), known.roster(), view), bank, Rejecting.ALL, Past.ASSUMED);
-            if (!(decider.decide(instruction) instanceof Decision.Write write)) continue;
-            Stream.concat(
-                            Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),
-                            Stream.concat(
-                                    Stream.concat(
-                                            decider.pointersTo(write.id(), instruction).stream(),
-                                            decider.claimOfCrowd(instruction).stream()),
-                                    decider.idsOf(instruction).stream().map(Stored::sequelTo)))
-                    .forEach(operation -> {
-                        var _ = world.checker()
-                                .banks()
-                                .submitted(bank, gateway.name() + " by message", operation, Await.DEFAULT);
-                    });
-        }
+        var view = new AgentView(register, CutOver.foundedOn(FourthRules.VERSION), AFTER_EVERY_DATE);
+        var decider = new Decider(new Payers(known.genesis(), known.roster(), view), bank, Rejecting.ALL, Past.ASSUMED);
+        if (!(decider.decide(instruction) instanceof Decision.Write write)) return;
+        Stream.concat(
+                        Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),
+                        decider.claimOfCrowd(instruction).stream())
+                .forEach(operation -> {
+                    var _ = world.checker()
+                            .banks()
+                            .submitted(bank, gateway.name() + " by message", operation, Await.DEFAULT);
+                });
     }
 
     private Instruction asOwn(Instruction read) {

@@ -10,9 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import meridian.client.Answer;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Amount;
@@ -70,6 +72,18 @@ public final class TravellingMessages {
     /// Release 3.0.0 paid for this agent at that bank.
     public void wasWon(String bic, SimBank bank) {
         winners.put(bic, bank);
+    }
+
+    /// Has each that is sound and due paid as release 3.0.0 did, by the bank that had its agent then.
+    public void payBeforeTheSwitch(long nowMs, BiFunction<SimBank, String, Answer> paying) {
+        for (Original each : originals) {
+            if (each.isFlawed || each.date.isAfter(AgentRegister.dayOf(nowMs))) continue;
+            SimBank bank = winners.getOrDefault(each.bic, consortium.bank(0));
+            Answer paid = paying.apply(bank, xml(each, "first", each.created, " ", ""));
+            require(paid.isApplied(), each, "was not paid before the switch");
+            places.put(each, paid.height() + "/" + paid.index());
+            finalStatuses.put(each, "ACSC");
+        }
     }
 
     public void sendCopy(long nowMs) {

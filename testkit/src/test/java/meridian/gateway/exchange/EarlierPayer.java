@@ -1,6 +1,5 @@
 package meridian.gateway.exchange;
 
-import meridian.protocol.port.Loop;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +21,7 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;
+import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
@@ -72,7 +72,8 @@ public final class EarlierPayer {
 
     /// As if the payee had just accepted it.
     public void pay(int payee) {
-        var reference = ByteBuffer.wrap(seal.reference().bytes()).put(0, ACCEPTED).put(1, (byte) 0);
+        var reference =
+                ByteBuffer.wrap(seal.reference().bytes()).put(0, ACCEPTED).put(1, (byte) 0);
         if (identity.hasUetr() && withoutUetr().isNamed())
             reference
                     .put(0, SealNames.NAMED_AND_ACCEPTED)
@@ -113,7 +114,15 @@ public final class EarlierPayer {
     }
 
     private Identity withoutUetr() {
-        return new Identity(null, identity.identifiers(), 1, identity.debtorAgent(), identity.payerAgent(), identity.date(), identity.created(), false);
+        return new Identity(
+                null,
+                identity.identifiers(),
+                1,
+                identity.debtorAgent(),
+                identity.payerAgent(),
+                identity.date(),
+                identity.created(),
+                false);
     }
 
     private int keyId() {

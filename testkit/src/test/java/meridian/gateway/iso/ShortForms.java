@@ -47,6 +47,23 @@ public record ShortForms(Genesis genesis, SaltKeys keys) {
         return all;
     }
 
+    /// As release 3.0.0 paid a pacs.008 with one transaction, which left no name.
+    public Operation ofThirdRelease(String xml, AccountId from, AccountId to) {
+        Message.Transaction sent = Pacs008.readAndKeep(xml.getBytes(UTF_8), null, 1)
+                .soleTransfer()
+                .transactions()
+                .getFirst();
+        Reference seal = keys.seal(sent.formerContent()).reference();
+        return new Operation.Transfer(
+                sent.identity().formerId(),
+                from,
+                to,
+                Translator.amountOf(sent, genesis),
+                Operation.NO_DEADLINE,
+                seal,
+                false);
+    }
+
     /// A long seal has the same ones.
     private List<Long> namesOf(Posted posted, AccountId from, AccountId to) {
         var view = new AgentView(AgentView.of(genesis).register(), CutOver.foundedOn(FourthRules.VERSION), 0);

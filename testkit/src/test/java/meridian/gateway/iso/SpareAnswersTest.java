@@ -93,7 +93,6 @@ class SpareAnswersTest {
                 keys,
                 new FeedSearch(spare.core()),
                 new FinalAnswers(),
-                0,
                 null,
                 () -> consortium.now().toNanos(),
                 Runnable::run);

@@ -1,9 +1,5 @@
 package meridian.testkit.http;
 
-import meridian.protocol.operation.AccountId;
-import meridian.protocol.operation.Operation;
-import meridian.gateway.iso.ShortForms;
-import java.time.Duration;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
@@ -14,6 +10,7 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +18,10 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.gateway.iso.ShortForms;
 import meridian.protocol.json.Json;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Operation;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.BeforeAll;
 import tools.jackson.databind.JsonNode;
@@ -189,7 +189,10 @@ abstract class FollowUpsOverHttp extends MessagesOverHttp {
         long payByMs = isAccepted ? System.currentTimeMillis() + 9_000 : Operation.NO_DEADLINE;
         var operations = new ShortForms(ledger.genesis(), ledger.saltKeysOf(bank))
                 .of(xml, accountId(from), accountId(to), payByMs);
-        return ledger.gatewayOf(bank).submit(operations, Duration.ofMinutes(1)).get().get(0);
+        return ledger.gatewayOf(bank)
+                .submit(operations, Duration.ofMinutes(1))
+                .get()
+                .get(0);
     }
 
     private static AccountId accountId(String name) {

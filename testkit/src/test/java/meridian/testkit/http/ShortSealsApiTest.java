@@ -48,7 +48,8 @@ class ShortSealsApiTest extends FollowUpsOverHttp {
         change("unfreeze", "B03-9");
         for (int account : List.of(9, 31, 33, 41)) payBetween(account, paymentOf(account), false);
         payBetween(37, withoutUetr(paymentOf(37)), false);
-        payBetween(37, withoutUetr(paymentOf(37)).replace(tag("TxId", "T-37"), "").replace(">M<", ">M-37<"), false);
+        payBetween(
+                37, withoutUetr(paymentOf(37)).replace(tag("TxId", "T-37"), "").replace(">M<", ">M-37<"), false);
         payBetween(38, paymentOf(38), true);
         payBetween(42, pacs009(idOf(42), "B03-42"), true);
         payAsTheFourthReleaseDid(idOf(6), 6);

@@ -1,15 +1,7 @@
 package meridian.testkit.http;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import meridian.protocol.roster.Bank;
-import meridian.protocol.roster.Approval;
-import meridian.protocol.act.Act;
-import meridian.protocol.act.Change;
-import meridian.protocol.act.Proposal;
-import meridian.gateway.iso.SaltFile;
-import meridian.gateway.iso.SaltKeys;
-import meridian.protocol.crypto.Signer;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -37,11 +29,17 @@ import meridian.gateway.GatewaySettings;
 import meridian.gateway.GatewaySettings.HostedBank;
 import meridian.gateway.access.Grant;
 import meridian.gateway.exchange.SandboxFile;
+import meridian.gateway.iso.SaltFile;
+import meridian.gateway.iso.SaltKeys;
 import meridian.node.NodeProcess;
 import meridian.node.NodeSettings;
 import meridian.node.Ports;
 import meridian.node.platform.FileDisk;
+import meridian.protocol.act.Act;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.protocol.crypto.Ed25519;
+import meridian.protocol.crypto.Signer;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.BankSecrets.NodePlan;
@@ -49,6 +47,8 @@ import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.SignedDescription;
 import meridian.protocol.json.Json;
 import meridian.protocol.roster.Address;
+import meridian.protocol.roster.Approval;
+import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Role;
 import meridian.replica.ledger.OpeningBalances;
@@ -205,7 +205,9 @@ final class SmallLedger implements AutoCloseable {
     void switchRules() throws Exception {
         long height = gatewayOf("B01").certifiedHeight(0, PATIENCE).get() + 30;
         var proposal = new Proposal(
-                1, System.currentTimeMillis() + PATIENCE.toMillis(), new Change.SwitchRules(Genesis.LATEST_RULES, height));
+                1,
+                System.currentTimeMillis() + PATIENCE.toMillis(),
+                new Change.SwitchRules(Genesis.LATEST_RULES, height));
         var approvals = genesis.roster().banks().stream()
                 .map(Bank::name)
                 .map(bank -> Approval.of(

@@ -1,7 +1,7 @@
 package meridian.testkit.http;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.select;
 import static meridian.testkit.iso.IsoDocuments.transaction;
@@ -55,7 +55,13 @@ class SpellingsApiTest extends FollowUpsOverHttp {
     /// Pays it between these accounts, unless sending it is enough for that.
     void payFirst(Way way, String xml, String from, String to) throws Exception {
         if (way != Way.OFFERED) return;
-        UUID id = requireNonNull(Pacs008.read(xml.getBytes(UTF_8), null, 1).messages().getFirst().transactions().getFirst().identity().uetr());
+        UUID id = requireNonNull(Pacs008.read(xml.getBytes(UTF_8), null, 1)
+                .messages()
+                .getFirst()
+                .transactions()
+                .getFirst()
+                .identity()
+                .uetr());
         assertEquals("ACSC", offerAndJudge(xml, id, verdict(id, "ACCP", "")), xml);
     }
 

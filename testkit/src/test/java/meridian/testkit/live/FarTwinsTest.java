@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,11 @@ class FarTwinsTest extends LiveMessages {
     @Override
     LiveCluster open() throws Exception {
         return LiveCluster.reopen(unpack(Path.of("src/test/fixtures/1.0.0-twins.zip")));
+    }
+
+    @BeforeAll
+    void switchRules() throws Exception {
+        cluster.run("propose rules 4 --in 2s --enact").succeeded();
     }
 
     @ParameterizedTest

@@ -1,12 +1,12 @@
 package meridian.testkit.live;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static meridian.testkit.live.CompatibilityTest.PORTS_LOCK;
 import static meridian.testkit.live.CompatibilityTest.assertNothingWasRepaired;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -76,6 +76,9 @@ class FourthReleaseTest extends RecordedRelease {
         Path sent = dir.resolve("exchanges");
         live.run("message send B02", sent.resolve("accepted.xml")).failedWith("version 4 of the rules");
         live.run("message return B03 " + RETURNED + " 1.00 --id early").failedWith("version 4 of the rules");
+        Launcher.Result submitted = live.run("submit", sent.resolve("accepted.xml"));
+        submitted.failedWith("not_sent");
+        assertTrue(submitted.err().contains("version 4 of the rules"), submitted::err);
         String refusal = live.postForText("B03", "/v1/messages", Files.readString(sent.resolve("return.xml")));
         assertTrue(refusal.contains("rules_not_switched"), refusal);
         assertEquals("100006.00", live.balance("B03-6"));

@@ -107,8 +107,12 @@ class OldIdsTest {
             HostedGateway program = openSpare(host, live, 0);
             resendTransfers(live, program);
             for (RecordedMessage message : RecordedMessage.allIn(dir)) resendAsJson(live, message);
-            resendMessages(live, "/v1/pacs.008", hasSwitched);
-            if (hasSwitched) offerAgain(live, messagesOf(program), messagesOf(openSpare(host, live, 3)));
+            if (hasSwitched) {
+                resendMessages(live, "/v1/pacs.008");
+                offerAgain(live, messagesOf(program), messagesOf(openSpare(host, live, 3)));
+            } else {
+                RecordedMessage.assertAllAreRefused(dir, live);
+            }
         }
         assertEquals(List.of(payersBalance, payeesBalance), List.of(live.balance("B01-1"), live.balance(PAYEE)));
     }
@@ -137,7 +141,7 @@ class OldIdsTest {
         }
     }
 
-    private void resendMessages(LiveCluster live, String route, boolean hasSwitched) throws Exception {
+    private void resendMessages(LiveCluster live, String route) throws Exception {
         for (RecordedMessage message : RecordedMessage.allIn(dir)) {
             String now = message.answerTo(message.xml(), live, route);
             boolean lacksAnAccount = message.name().contains("before-a-move") || route.equals("/v1/messages");
@@ -145,7 +149,7 @@ class OldIdsTest {
                 assertStillPaid(
                         message, now, lacksAnAccount && live.files().genesis().rulesVersion() == 1);
             if (message.name().contains("twins-with-txid")) assertAnAddedTwinIsNotCalledPaid(message, live, route);
-            for (String copy : copiesOf(message, hasSwitched)) message.answerTo(copy, live, route);
+            for (String copy : copiesOf(message)) message.answerTo(copy, live, route);
         }
         for (UUID id : lastTransfers()) {
             String copy = new String(payment(id, "B01-1", PAYEE), UTF_8);
@@ -178,9 +182,9 @@ class OldIdsTest {
     }
 
     /// A new stamp lifts the hold of the cut-over, and gives an offer a new deadline.
-    private static List<String> copiesOf(RecordedMessage message, boolean hasSwitched) {
+    private static List<String> copiesOf(RecordedMessage message) {
         var copies = new ArrayList<String>();
-        if (hasSwitched) copies.add(message.relayed());
+        copies.add(message.relayed());
         if (!message.report().contains("PDNG"))
             copies.add(message.xml().replaceFirst("<CreDtTm>[^<]*", "<CreDtTm>" + Instant.now()));
         return copies;
@@ -195,11 +199,11 @@ class OldIdsTest {
                     payer.send(payment(UUID.randomUUID(), "B01-7", "B04-7"), PATIENCE)
                             .first()
                             .status());
-            resendMessages(live, "/v1/messages", true);
+            resendMessages(live, "/v1/messages");
             for (RecordedMessage message : RecordedMessage.allIn(dir)) {
                 if (!message.bank().equals("B01") || message.xml().contains("MOVEDEFF")) continue;
                 payer.sendOnce(message.xml().getBytes(UTF_8), PATIENCE);
-                for (String copy : copiesOf(message, true)) payer.sendOnce(copy.getBytes(UTF_8), PATIENCE);
+                for (String copy : copiesOf(message)) payer.sendOnce(copy.getBytes(UTF_8), PATIENCE);
             }
             for (UUID id : lastTransfers())
                 assertNamesAPayment(

@@ -30,6 +30,14 @@ record RecordedMessage(String name, String bank, String xml, String report) {
         return messages;
     }
 
+    /// On a ledger that has not switched to version 4 of the rules.
+    static void assertAllAreRefused(Path archive, LiveCluster live) throws IOException, InterruptedException {
+        for (RecordedMessage message : allIn(archive)) {
+            String answer = live.postForText(message.bank, "/v1/pacs.008?timeout_ms=30000", message.xml);
+            assertTrue(answer.contains("rules_not_switched"), message.name + ": " + answer);
+        }
+    }
+
     boolean isPaid() {
         return !report.contains("<TxSts>RJCT") && !report.contains("<TxSts>PDNG");
     }

@@ -41,7 +41,9 @@ abstract class RecordedRelease {
 
     /// It makes one more payment.
     void assertGoesOn(LiveCluster live) throws Exception {
-        assertNothingPaysAgain(live);
+        if (FourthRules.holdUnder(live.files().genesis().rulesVersion())) assertNothingPaysAgain(live);
+        else RecordedMessage.assertAllAreRefused(dir, live);
+        assertEquals(payeesBalance, live.balance(RecordedMessage.PAYEE));
         assertEquals("applied", pay(live, PAID).text("status"));
         assertEquals("applied", pay(live, UUID.randomUUID()).text("status"));
         assertEquals("97500.00", live.balance("B01-1"));

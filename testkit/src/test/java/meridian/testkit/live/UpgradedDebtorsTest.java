@@ -9,6 +9,7 @@ import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -29,13 +30,13 @@ class UpgradedDebtorsTest extends LiveMessages {
         list("account,payer,B04-1\nbic,GGGGDEFF,B04");
         String before = cluster.balance("B04-1");
         String paidByB01 = message(CompatibilityTest.PAID);
-        assertEquals(List.of("PDNG agent_not_registered"), statusesWithReasons(reportOn(paidByB01)));
+        cluster.run("submit", Files.writeString(dir.resolve("early.xml"), paidByB01))
+                .failedWith("version 4 of the rules");
         // That release went by DbtrAgt alone, so only that bank can have paid it.
         String instructed = pacs008("instructed", transaction(CompatibilityTest.PAID, "B01-1", "B02-2", "1250"))
                 .replace("<Dbtr/>", "<InstgAgt><FinInstnId>" + member("B03") + "</FinInstnId></InstgAgt><Dbtr/>");
-        assertTrue(reportOn(instructed).contains("has already applied at"));
 
-        cluster.run("propose rules 3 --enact").succeeded();
+        cluster.run("propose rules 4 --enact").succeeded();
         LiveCluster.eventually(
                 "the cut-over",
                 () -> cluster.get("B04", "/v1/agents").json().path("cut_over").isObject());

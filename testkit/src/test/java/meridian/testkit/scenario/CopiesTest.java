@@ -15,9 +15,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.client.core.Gateway;
 import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.SaltKeys;
@@ -26,6 +24,7 @@ import meridian.protocol.act.Change;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
@@ -145,7 +144,7 @@ class CopiesTest {
     private record Written(Form form, Names names) {}
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4})
+    @ValueSource(ints = {3, 4})
     void aCopyThatSharesANameWithItsOriginalPaysOnce(int rules) {
         new Run(rules).copies();
     }
@@ -207,12 +206,6 @@ class CopiesTest {
         assertEquals(1, run.payeesBalance() - run.before);
     }
 
-    /// Its transfers and the cancels that hold their names are too many for one submission.
-    @Test
-    void theLargestRequestLeavesEveryNameBeforeTheSwitch() {
-        new Run(3).largestRequest();
-    }
-
     @Test
     void aSealHasRoomForTheLastOfItsNames() {
         new Run(4).mostNames();
@@ -222,7 +215,7 @@ class CopiesTest {
     @ParameterizedTest
     @CsvSource({"3, 0", "4, 1"})
     void noLongSealIsOrderedBeforeTheSwitch(int rules, long paid) {
-        var run = new Run(rules);
+        var run = new Run(rules, false);
         var seal = new Reference("0801" + "00".repeat(30) + "a0" + "00".repeat(SealNames.CHECK_BYTES));
         var _ = run.consortium
                 .bank(0)
@@ -240,7 +233,12 @@ class CopiesTest {
         private final Dice dice;
         private final long before;
 
+        /// On a ledger that was founded under this version of the rules, and has switched since.
         Run(int rules) {
+            this(rules, rules < FourthRules.VERSION);
+        }
+
+        Run(int rules, boolean switches) {
             consortium = Simulation.withSeed(rules)
                     .rules(rules)
                     .cores(4)
@@ -249,6 +247,7 @@ class CopiesTest {
                     .start();
             dice = consortium.newDice();
             consortium.runFor(ofSeconds(1));
+            if (switches) Plots.switchRules(consortium, FourthRules.VERSION);
             consortium.bank(0).addSpare();
             consortium.runFor(ofSeconds(1));
             before = payeesBalance();
@@ -396,21 +395,6 @@ class CopiesTest {
             return new Form(hasUetr, txId, instrId, agent, true, false, false, " ", "08");
         }
 
-        void largestRequest() {
-            var most =
-                    new Form(true, Field.GIVEN, Field.GIVEN, Spelling.BIC_AND_MEMBER_ID, false, true, false, " ", "08");
-            List<Written> all = IntStream.range(0, Gateway.MAX_SUBMISSION / 8)
-                    .mapToObj(i ->
-                            new Written(most, new Names(new UUID(7, i), "T_" + i, "SPARDEFF", "M", "I_" + i, 0, 1)))
-                    .toList();
-            var _ = send(xml(all, now()));
-            assertEquals(all.size(), payeesBalance() - before);
-            for (Written each : List.of(all.getFirst(), all.getLast())) {
-                var _ = send(xml(plain(false, Field.ABSENT, Field.GIVEN, Spelling.BIC), each.names));
-            }
-            assertEquals(all.size(), payeesBalance() - before);
-        }
-
         /// The last is its message's, with a mark for its missing date.
         void mostNames() {
             var most = new Form(
@@ -539,8 +523,7 @@ class CopiesTest {
                             consortium.genesis().currency(),
                             BigDecimal.valueOf(names.cents, 2),
                             tag("IntrBkSttlmDt", form.isDated ? day.toString() : ""),
-                            // Version 2 of the rules has no register, so the debtor's agent must be the bank itself.
-                            consortium.genesis().rulesVersion() == 2 ? bank() : form.agent.of(names.bic));
+                            form.agent.of(names.bic));
         }
 
         private String bank() {

@@ -1,6 +1,5 @@
 package meridian.testkit.scenario;
 
-import java.time.Instant;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

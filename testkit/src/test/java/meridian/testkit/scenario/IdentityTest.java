@@ -9,6 +9,9 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import meridian.client.Answer;
+import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.iso.ShortForms;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
@@ -17,6 +20,7 @@ import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.testkit.simulation.Consortium;
@@ -69,6 +73,7 @@ class IdentityTest {
             long before = payeesBalance();
             consortium.runFor(ofSeconds(1));
 
+            if (consortium.genesis().rulesVersion() == 3) enact(new Change.SwitchRules(4, consortium.height() + 10));
             if (isUpgraded) upgrade();
             else register(REGISTERED, AgentEntry.EARLIEST);
             for (int day = 1; day <= DAYS + 4; day++) {
@@ -87,16 +92,26 @@ class IdentityTest {
             assertEquals(messages.sumPaid(), payeesBalance() - before);
         }
 
-        /// Some messages are well before the switch, and some are under way through it.
+        /// Some messages were paid well before the switch, and some are under way through it.
         private void upgrade() {
             BICS.forEach(this::winAsTheThirdReleaseDid);
-            play();
+            for (int i = 0; i < 3; i++) messages.invent(BICS, ledgerMillis());
+            messages.payBeforeTheSwitch(ledgerMillis(), this::payAsTheThirdReleaseDid);
             consortium.runFor(ofSeconds(10));
-            enact(new Change.SwitchRules(3, consortium.height() + 20));
+            enact(new Change.SwitchRules(4, consortium.height() + 20));
             register(REGISTERED, AgentEntry.EARLIEST);
             play();
             consortium.await("the cut-over", () -> messages.cutOver() != null);
             play();
+        }
+
+        private Answer payAsTheThirdReleaseDid(SimBank bank, String xml) {
+            Operation transfer = new ShortForms(consortium.genesis(), new SaltKeys(List.of(Hash.ZERO)))
+                    .ofThirdRelease(
+                            xml,
+                            new AccountId(bank.index(), TravellingMessages.PAYER),
+                            new AccountId(0, TravellingMessages.PAYEE));
+            return consortium.awaitCertificate(bank.submit(transfer)).answer();
         }
 
         private void play() {

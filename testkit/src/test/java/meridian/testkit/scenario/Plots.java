@@ -71,6 +71,14 @@ final class Plots {
                 () -> SwapTest.acts(consortium).stream().anyMatch(deed -> deed.startsWith(change.describe())));
     }
 
+    static void switchRules(Consortium consortium, int rules) {
+        long epoch = consortium.committee().epoch();
+        var change = new Change.SwitchRules(rules, consortium.height() + 10);
+        enact(consortium, consortium.node("core-1"), change, consortium.roster().banks());
+        consortium.await("the switch", () -> consortium.committee().epoch() > epoch);
+        consortium.runFor(Duration.ofSeconds(1));
+    }
+
     /// Why views have ended so far, as one member counts them.
     static Map<Doubt, Long> viewChanges(SimNode member) {
         return member.replica().orderingReport().viewChanges();

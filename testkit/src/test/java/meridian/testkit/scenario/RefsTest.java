@@ -1,9 +1,5 @@
 package meridian.testkit.scenario;
 
-import meridian.testkit.invariant.Agreement.Offer;
-import meridian.gateway.exchange.Fate;
-import meridian.gateway.exchange.EarlierPayer;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +7,7 @@ import static meridian.testkit.ExpectedFailure.promise;
 import static meridian.testkit.scenario.Correspondents.offerOf;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -20,12 +17,13 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.gateway.exchange.Delivery;
+import meridian.gateway.exchange.EarlierPayer;
+import meridian.gateway.exchange.Fate;
 import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.sdk.PaymentProof;
-import meridian.protocol.act.Change;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
@@ -35,6 +33,7 @@ import meridian.protocol.proof.Receipt;
 import meridian.protocol.proof.Verifier;
 import meridian.protocol.wire.MalformedException;
 import meridian.testkit.KnownBug;
+import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.simulation.Consortium;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,19 +48,7 @@ class RefsTest {
     private Consortium consortium = banks.consortium;
 
     private void switchRules() {
-        switchTo(4);
-    }
-
-    private void switchTo(int rules) {
-        long epoch = consortium.committee().epoch();
-        var change = new Change.SwitchRules(rules, consortium.height() + 10);
-        Plots.enact(
-                consortium,
-                consortium.node("core-1"),
-                change,
-                consortium.roster().banks());
-        consortium.await("the switch", () -> consortium.committee().epoch() > epoch);
-        consortium.runFor(ofSeconds(1));
+        Plots.switchRules(consortium, 4);
     }
 
     private boolean hasLongSeal() {
@@ -120,7 +107,7 @@ class RefsTest {
     @ValueSource(ints = {2, 3})
     void aShortSealProvesAPaymentOnlyIfItWasPaidByTheSwitch(int foundedOn) {
         found(foundedOn);
-        if (foundedOn < 3) switchTo(3);
+        if (foundedOn < 3) Plots.switchRules(consortium, 3);
         consortium.runFor(ofSeconds(61));
         JsonNode old = proofByShortSeal(1);
         switchRules();
@@ -170,7 +157,11 @@ class RefsTest {
 
     /// Whether the ledger has a use of the offer's id.
     private boolean isUsed(long amount) {
-        return !consortium.checker().banks().placementsOf(0, offerOf(amount).id()).isEmpty();
+        return !consortium
+                .checker()
+                .banks()
+                .placementsOf(0, offerOf(amount).id())
+                .isEmpty();
     }
 
     @Test

@@ -1,10 +1,10 @@
 package meridian.testkit.scenario;
 
-import static meridian.testkit.scenario.Correspondents.offerOf;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
+import static meridian.testkit.scenario.Correspondents.offerOf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 

@@ -60,7 +60,10 @@ sealed interface Errand extends Writable {
                     in -> new Used(
                             in.u64(), in.optional(bits -> BitSet.valueOf(bits.bytes(Submission.MAX_OPERATIONS)))))
             .with(9, Late.class, in -> new Late(in.u64(), Certificate.readOutcome(in)))
-            .with(10, SubmitUnless.class, in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)));
+            .with(
+                    10,
+                    SubmitUnless.class,
+                    in -> new SubmitUnless(Submit.read(in), in.list(in.remaining(), Rival::read)));
 
     /// The asker's, which the answer repeats.
     long number();

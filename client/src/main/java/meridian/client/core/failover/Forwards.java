@@ -51,12 +51,7 @@ final class Forwards {
     private long nextNumber;
     private int operationsInLongLists;
 
-    Forwards(
-            Loop loop,
-            Floor floor,
-            Callers callers,
-            EarlyCertificates early,
-            Runnable askedToTakeOver) {
+    Forwards(Loop loop, Floor floor, Callers callers, EarlyCertificates early, Runnable askedToTakeOver) {
         this.askedToTakeOver = askedToTakeOver;
         this.early = early;
         this.loop = loop;
@@ -131,11 +126,7 @@ final class Forwards {
                 case Errand.AskShown question when question.equals(Errand.TAKE_OVER) -> askedToTakeOver.run();
                 case Errand.AskShown question -> current.send(Errand.encode(question.answer()));
                 case Errand.Late late -> early.adopt(late.certificate());
-                case Errand.Submit _,
-                        Errand.SubmitUnless _,
-                        Errand.Find _,
-                        Errand.FindUsed _,
-                        Errand.WereShown _ -> {}
+                case Errand.Submit _, Errand.SubmitUnless _, Errand.Find _, Errand.FindUsed _, Errand.WereShown _ -> {}
             }
         }
         sendMore();

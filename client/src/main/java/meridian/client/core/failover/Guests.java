@@ -175,11 +175,7 @@ public final class Guests {
                             .whenComplete((positions, _) -> answer(new Errand.Used(find.number(), positions)));
                 }
                 case Errand.WereShown _ -> hasDeclined = true;
-                case Errand.Submitted _,
-                        Errand.Found _,
-                        Errand.Used _,
-                        Errand.AskShown _,
-                        Errand.Late _ -> {}
+                case Errand.Submitted _, Errand.Found _, Errand.Used _, Errand.AskShown _, Errand.Late _ -> {}
             }
         }
 

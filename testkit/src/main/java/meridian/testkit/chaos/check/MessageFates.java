@@ -64,8 +64,7 @@ final class MessageFates {
             case "ACSC" -> offer.verdicts().contains("ACCP");
             case "RJCTMS03" -> offer.verdicts().contains("RJCT");
             case "RJCTAM05" -> offer.paidByAnother();
-            default ->
-                isLate && offer.endedMicros() - offer.sentMicros() >= LIMIT_MICROS - SKEW_MICROS;
+            default -> isLate && offer.endedMicros() - offer.sentMicros() >= LIMIT_MICROS - SKEW_MICROS;
         };
         findings.require(BANKS_AGREE, hasCause, () -> "a status with no cause: " + offer);
         boolean mayBeUnseen = isLate || status.equals("RJCTAM05");

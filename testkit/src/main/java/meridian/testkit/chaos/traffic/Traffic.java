@@ -1,6 +1,5 @@
 package meridian.testkit.chaos.traffic;
 
-import meridian.protocol.genesis.FourthRules;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.cli.cluster.Cluster;
 import meridian.cli.cluster.ClusterHttp;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.testkit.chaos.history.Event;
 import meridian.testkit.chaos.history.Gateways;
