@@ -74,16 +74,13 @@ final class Reservations {
     private final Gateway gateway;
     private final Loop loop;
     private final Credits credits;
-
-    /// A restart ceremony can void a reservation, and leave the transfer that it allowed to be ordered again. A leader
-    /// can keep ledger time before that one's deadline, so only the clock can tell that the ceremony is past.
-    private final long voidedMs;
+    private final long startNanos;
 
     Reservations(Gateway gateway, Loop loop, Credits credits) {
         this.gateway = gateway;
         this.loop = loop;
         this.credits = credits;
-        voidedMs = gateway.lineage().restarts() == 0 ? 0 : loop.wallMillis();
+        startNanos = loop.nanoTime();
     }
 
     /// False while another bank may still pay it. If that one has paid, the desk has refused this offer.
@@ -134,8 +131,16 @@ final class Reservations {
         CutOver fourth = gateway.agents().fourth();
         return fourth == null
                 || (!fourth.isNone() && credits.readMs() <= fourth.timeMillis() + UNRESERVED_MS)
-                || credits.readMs() < voidedMs
+                || credits.readMs() < voidedMs()
                 || !credits.hasRead(offer.reservation.height - 1);
+    }
+
+    /// A restart ceremony can void a reservation, and leave the transfer that it allowed to be ordered again. A leader
+    /// can keep ledger time before that one's deadline, so only the clock can tell that the ceremony is past. It is
+    /// read anew each time, since it may have been set right.
+    private long voidedMs() {
+        if (gateway.lineage().restarts() == 0) return 0;
+        return loop.wallMillis() - (loop.nanoTime() - startNanos) / 1_000_000;
     }
 
     /// Takes the next step for each of these, and then gives it to `then`, whatever came of it.
