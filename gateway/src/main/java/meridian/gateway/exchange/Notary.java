@@ -23,7 +23,6 @@ final class Notary {
 
     private final Gateway gateway;
     private final Loop loop;
-    private final Credits credits;
     private final Reservations reservations;
     private final List<Due> unsigned = new ArrayList<>();
     private final SequencedSet<Case> wanted = new LinkedHashSet<>();
@@ -34,7 +33,6 @@ final class Notary {
     Notary(Gateway gateway, Loop loop, Credits credits) {
         this.gateway = gateway;
         this.loop = loop;
-        this.credits = credits;
         reservations = new Reservations(gateway, loop, credits);
         nextSigningNanos = loop.nanoTime();
     }
