@@ -22,6 +22,8 @@ public record ShortForms(Genesis genesis, SaltKeys keys) {
     private static final byte ACCEPTED = 0x0C;
     private static final int POINTED_TO = 0x80;
 
+    /// The transfer comes first.
+    ///
     /// @param xml a pacs.008, pacs.009 or pacs.004 with one transaction
     /// @param payByMs the deadline that its payee has accepted, or [Operation#NO_DEADLINE] if it is paid unasked
     public List<Operation> of(String xml, AccountId from, AccountId to, long payByMs) {
