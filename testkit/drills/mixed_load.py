@@ -11,9 +11,11 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
+from ctypes import c_double
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from multiprocessing.connection import Connection
+from multiprocessing.sharedctypes import RawValue
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -23,6 +25,8 @@ from waits import Attempt, Wait
 
 TICK_S = 0.05
 GIVE_UP_S = 40
+PROMPT_S = 1
+CALM_S = 3
 MESSAGES_SHARE = 0.1
 KEPT_FOR_RESENDS = 2000
 OFFERS_PER_TICK = 0.25
@@ -109,7 +113,8 @@ class Record:
     waits: list[Wait] = field(default_factory=list)
     wrong: list[str] = field(default_factory=list)
     counts: Counter[str] = field(default_factory=Counter)
-    paid_offers: set[str] = field(default_factory=set)
+    paid_offers: dict[str, float] = field(default_factory=dict)  # When each was due.
+    lapses: list[float] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -124,8 +129,8 @@ class Plan:
 
 
 class Payer:
-    def __init__(self, plan: Plan) -> None:
-        self.plan, self.record, self.lock = plan, Record(), threading.Lock()
+    def __init__(self, plan: Plan, last_late: c_double) -> None:
+        self.plan, self.record, self.lock, self.last_late = plan, Record(), threading.Lock(), last_late
         self.doors = [Door(url, plan.token) for url in plan.urls]
         self.door = 0
         self.settled: list[tuple[Call, list[Status]]] = []
@@ -200,6 +205,8 @@ class Payer:
             is_over = len(known) == len(call.payments)
             cause = "" if is_over else next(f"{status.code} {status.reason}" for status in answers if status.code not in FINAL)
             attempts.append(Attempt(self.plan.urls[door], began, time.monotonic(), cause))
+            if not is_over or time.monotonic() - due > PROMPT_S:
+                self.last_late.value = time.monotonic()
             if is_over:
                 if first_door is None:
                     self.door = door
@@ -239,10 +246,11 @@ class Payer:
             for payment, status in zip(call.payments, settled[1], strict=True):
                 self.record.counts[status.code] += 1
                 if call.is_offer and status.code in PAID:
-                    self.record.paid_offers.add(status.id)
+                    self.record.paid_offers[status.id] = due
                     self.record.counts["offers paid"] += 1
                 if has_lapsed(call, status):
                     self.record.counts["offers lapsed"] += 1
+                    self.record.lapses.append(due)
                 elif status.code != call.expected(payment):
                     self.fault(f"{call.kind}: {payment} got {status}")
                 if status.code in PAID:
@@ -291,17 +299,22 @@ def is_same(one: Status, other: Status) -> bool:
     return (one.code, one.id, one.place) == (other.code, other.id, other.place)
 
 
-def pay(plan: Plan, orders: Connection) -> None:
-    Payer(plan).run(orders)
+def pay(plan: Plan, orders: Connection, last_late: c_double) -> None:
+    Payer(plan, last_late).run(orders)
 
 
 class MixedLoad:
     def __init__(self, plans: list[Plan]) -> None:
         self.orders: dict[str, Any] = {}
+        self.last_late = RawValue(c_double, time.monotonic())
         for plan in plans:
             self.orders[plan.bank], theirs = multiprocessing.Pipe()
-            multiprocessing.Process(target=pay, args=(plan, theirs), daemon=True).start()
+            multiprocessing.Process(target=pay, args=(plan, theirs, self.last_late), daemon=True).start()
             theirs.close()
+
+    def is_calm(self) -> bool:
+        """Whether every call of the last seconds was answered promptly, and at its first attempt."""
+        return time.monotonic() - self.last_late.value >= CALM_S
 
     def stop(self) -> dict[str, Record]:
         for orders in self.orders.values():
