@@ -179,6 +179,8 @@ The notes on [bugs](bugs/README.md) have their own index.
 ## The work on 6.0.0
 
 - [engine](engine.md): One engine for payments by message.
+- [message-benchmark](message-benchmark.md): The benchmark of payments by message.
+- [messages-need-version-4](messages-need-version-4.md): Messages need version 4 of the rules.
 - [queue](queue.md): A payment that may wait.
 - [quick-ci](quick-ci.md): A quick run before every merge, and stages side by side.
 - [steady-clock](steady-clock.md): A node's time does not follow a step of its clock.

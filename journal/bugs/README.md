@@ -560,6 +560,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [clock-step](clock-step.md): Three seconds of fast clocks stopped payments by message for as long as the jump.
 - [copies-that-look-new](copies-that-look-new.md): Two kinds of copy of what 4.0.0 paid were paid again.
 - [corrected-statement-keeps-its-id](corrected-statement-keeps-its-id.md): A statement with another date kept its ids.
+- [credit-after-a-lost-page](credit-after-a-lost-page.md): After a lost page, a return's credit came before its message.
 - [credit-forgotten-at-a-restart](credit-forgotten-at-a-restart.md): A restart made the payee's gateway forget credits for good.
 - [cut-stream-looks-whole](cut-stream-looks-whole.md): A streamed answer that was cut off could look whole.
 - [due-later](due-later.md): A payment that was due later could never pay.
@@ -569,18 +570,29 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [guessed-sandbox](guessed-sandbox.md): A gateway guessed that it was in a sandbox, and took a tmpfs for a disk.
 - [indexes-hold-their-filters](indexes-hold-their-filters.md): A gateway's memory grew with its indexes of credits and holds.
 - [interrupted-by-a-freed-filter](interrupted-by-a-freed-filter.md): A reader was left interrupted when its filter was freed.
+- [late-on-a-slow-ledger](late-on-a-slow-ledger.md): A late message was paid while ledger time was behind.
 - [locked-bucket-takes-no-upload](locked-bucket-takes-no-upload.md): A bucket with Object Lock refused every upload.
+- [long-wait-in-an-upgrade](long-wait-in-an-upgrade.md): A bank once waited 14.7 s in a rolling upgrade.
+- [marks-that-hid-credits](marks-that-hid-credits.md): A missing or foreign mark hid unacknowledged credits.
 - [misquoted-type](misquoted-type.md): A return was paid though it misquoted its payment's type.
+- [moved-close](moved-close.md): A date was due by the schedule, and not by the day that was open.
+- [objections-that-were-not-read](objections-that-were-not-read.md): A payment was made though its report objected.
 - [outcome-before-its-message](outcome-before-its-message.md): The inbox gave outcomes of what the bank had not seen.
 - [own-floor-looks-fresh](own-floor-looks-fresh.md): An `own_floor` read looked fresh, and was not.
 - [participant-gets-opening-balances](participant-gets-opening-balances.md): A participant was given every bank's opening balances.
 - [resends-take-answers-back](resends-take-answers-back.md): Resending a large bulk turned final answers back into `PDNG`.
 - [respelled-resend](respelled-resend.md): A paid payment's resend was rejected when a library respelled a time.
 - [restarts-lock-the-token](restarts-lock-the-token.md): Restarts with a stale PIN could lock a hardware token.
+- [return-dated-in-another-zone](return-dated-in-another-zone.md): A return with no `RtrId` was paid twice when its date gained a zone.
+- [rewritten-resend](rewritten-resend.md): Two more rewritings made a paid payment rejected.
+- [salvage-deleted-sound-parties](salvage-deleted-sound-parties.md): The rescue of a damaged index deleted sound parties.
 - [short-index-ends-the-process](short-index-ends-the-process.md): A directory index that was cut short ended the gateway.
 - [skipped-version-hides-the-switch](skipped-version-hides-the-switch.md): `verify` cannot see the switch on a ledger that skipped a version.
 - [status-denies-what-settled](status-denies-what-settled.md): A pacs.028 said `not_settled` of what had settled.
 - [submit-ends-in-an-overload](submit-ends-in-an-overload.md): `submit` of a pacs.008 gave up in an overload.
+- [suspension-taken-for-a-step](suspension-taken-for-a-step.md): A suspended machine took the time that it slept for a step of its clock.
 - [unclear-consent](unclear-consent.md): A payment was made without a clear yes, and rejections were lost.
+- [verdict-file-looks-taken](verdict-file-looks-taken.md): `message send` succeeded though a rejection was not taken.
 - [voided-batch-ordered-again](voided-batch-ordered-again.md): A voided batch could be ordered again, after its payee had accepted a rival.
+- [voided-reservation](voided-reservation.md): A ceremony voids a reservation, and the payee is credited twice.
 - [weak-tls-was-served](weak-tls-was-served.md): The HTTP server took weak TLS, and refused ChaCha20.
