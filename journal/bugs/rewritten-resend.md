@@ -6,4 +6,7 @@
 
 **Cure.** A return that is dated by a stamp and finds nothing looks at the days before and after. A payment there leaves it `PDNG`, `conflicting_identifiers`. It is not paid, since senders use a `TxId` again on the next day. A meaning leaves out empty elements, but for those of another schema. A seal with no check of a meaning still cannot show that.
 
+**Open.** Such a seal is one of 5.0.0, or of a payment with a UETR and no date, time or rate. A hash of the old text cannot show which empty elements that had. The safe cure is to answer
+`PDNG`, `content_not_compared`, to all other content that has the paid amount and accounts. It has not been tried, and it would take the final `RJCT AM05` from true corrections.
+
 **Test.** `RewrittenResendsApiTest`.

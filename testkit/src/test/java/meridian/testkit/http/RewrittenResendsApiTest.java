@@ -3,10 +3,13 @@ package meridian.testkit.http;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /// What a system on the way has rewritten is neither paid again nor called rejected.
@@ -56,5 +59,15 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
             assertEquals("ACSC", sendUnasked("B01", sent.replace("<SttlmTmIndctn/>", other)));
         String flag = tag("SplmtryData", tag("Envlp", "<Urgent/>"));
         assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("<SttlmTmIndctn/>", flag)));
+    }
+
+    @Test
+    @KnownBug("a paid payment is called rejected")
+    void norIsOneWhoseSealHasNoCheckOfItsMeaning() throws Exception {
+        String sent = pacs008("M", transaction(UUID.randomUUID(), "B01-3", "B02-3", "1"));
+        assertEquals("ACSC", sendUnasked("B01", sent));
+
+        String again = sendUnasked("B01", sent.replace("<ChrgBr>", "<SttlmTmIndctn/><ChrgBr>"));
+        ExpectedFailure.promise(() -> assertNotEquals("RJCT AM05", again, "a paid payment is called rejected"));
     }
 }
