@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.w3c.dom.NodeList;
 
 /// The messages that the benchmark writes. The schemas are not ours to ship, so each is checked only if the folder that
-/// `ISO20022_SCHEMAS` names has it, under a name such as `pacs.008.001.08.xsd`.
+/// `ISO20022_SCHEMAS` names has it, under a name such as `pacs.008.001.08.xsd`. The default is that of the other
+/// samples.
 class DialectsTest {
     private static final int SINGLES_EACH = 60;
 
@@ -45,7 +46,8 @@ class DialectsTest {
     @ParameterizedTest
     @MethodSource("schemas")
     void everyMessageIsValid(String schema) throws Exception {
-        Path file = Path.of(System.getenv().getOrDefault("ISO20022_SCHEMAS", ""), schema + ".xsd");
+        Path file =
+                Path.of(System.getenv().getOrDefault("ISO20022_SCHEMAS", "../../shared/iso20022/xsd"), schema + ".xsd");
         assumeTrue(Files.exists(file), "ISO20022_SCHEMAS names no folder with " + schema);
         var validator =
                 SchemaFactory.newDefaultInstance().newSchema(file.toFile()).newValidator();
