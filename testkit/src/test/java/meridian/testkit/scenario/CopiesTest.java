@@ -20,6 +20,7 @@ import meridian.gateway.iso.Message;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.ShortForms;
 import meridian.protocol.act.Change;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -149,6 +150,11 @@ class CopiesTest {
         new Run(rules).copies();
     }
 
+    @Test
+    void soDoesOneWhoseOriginalWasPaidWithAShortSeal() {
+        new Run(3, false).copiesOfShortSeals();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
     void twoPaymentsThatDifferInTheBestNameThatBothHaveBothPay(int rules) {
@@ -269,6 +275,26 @@ class CopiesTest {
                 assertEquals(places.getFirst(), places.getLast(), story);
             }
             assertEquals(PAIRS, payeesBalance() - before);
+        }
+
+        void copiesOfShortSeals() {
+            var earlier = new ShortForms(consortium.genesis(), new SaltKeys(List.of(Hash.ZERO)));
+            List<Form> originals =
+                    Stream.generate(() -> Form.any(dice)).limit(PAIRS).toList();
+            for (int number = 0; number < PAIRS; number++) {
+                var written = earlier.of(xml(originals.get(number), names(number)), FROM, TO, Operation.NO_DEADLINE);
+                carryOut(written.getFirst());
+                // The first name is in the seal, so a writer signs no pointer for it.
+                written.stream().skip(2).forEach(this::carryOut);
+            }
+            Plots.switchRules(consortium, FourthRules.VERSION);
+            for (int number = 0; number < PAIRS; number++) {
+                Form copy = copyOf(originals.get(number));
+                String report = send(xml(copy, names(number)));
+                String story = originals.get(number) + " then " + copy + ": " + report;
+                assertTrue(report.matches("(?s).*(<ClrSysRef>| at )[0-9]+/[0-9]+.*"), story);
+                assertEquals(PAIRS, payeesBalance() - before, story);
+            }
         }
 
         void twoPayments() {
