@@ -22,6 +22,10 @@ public final class SocketLoop implements RunningLoop {
     /// second. Any loop has a few, when its thread loses the core.
     private static final int MANY_LONG_TURNS = 8;
 
+    /// So does a loop that has not emptied its mailbox for this long. While the sockets keep the thread busy it gets
+    /// few turns, so its load looks light however far it falls behind.
+    private static final long BEHIND_NANOS = 100_000_000;
+
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -39,6 +43,7 @@ public final class SocketLoop implements RunningLoop {
     private volatile long slowNanos = System.nanoTime() - SECOND_NANOS;
     private long countedFromNanos = slowNanos;
     private int longTurns;
+    private long wokenNanos;
     private volatile long beatNanos = System.nanoTime();
     private long reviewedBusyNanos;
     private double load;
@@ -117,8 +122,10 @@ public final class SocketLoop implements RunningLoop {
 
     private void planTurn() {
         if (turnPlanned.get()) return;
-        movedNanos.lazySet(System.nanoTime());
+        long nowNanos = System.nanoTime();
+        movedNanos.lazySet(nowNanos);
         if (!turnPlanned.compareAndSet(false, true)) return;
+        wokenNanos = nowNanos;
         if (isAway) home.runAway(turnsAway);
         else home.run(turn);
     }
@@ -154,7 +161,10 @@ public final class SocketLoop implements RunningLoop {
         busyNanos.addAndGet(spentNanos);
         if (spentNanos > LONG_TURN_NANOS && home.isShared()) tookLong(startNanos + spentNanos);
         if (ended) return false;
-        if (!mailbox.isEmpty()) return true;
+        if (!mailbox.isEmpty()) {
+            if (startNanos - wokenNanos > BEHIND_NANOS && home.isShared()) leave(startNanos + spentNanos);
+            return true;
+        }
         // A post either sees this and plans a turn, or came before it and is seen here.
         turnPlanned.set(false);
         if (!mailbox.isEmpty()) planTurn();
@@ -166,7 +176,10 @@ public final class SocketLoop implements RunningLoop {
             countedFromNanos = nowNanos;
             longTurns = 0;
         }
-        if (++longTurns < MANY_LONG_TURNS) return;
+        if (++longTurns >= MANY_LONG_TURNS) leave(nowNanos);
+    }
+
+    private void leave(long nowNanos) {
         slowNanos = nowNanos;
         isAway = true;
     }

@@ -90,4 +90,30 @@ class SharedThreadsTest {
         slow.post(() -> isAway.complete(slow.isAway()));
         assertTrue(isAway.get(30, SECONDS));
     }
+
+    /// Its turns are short and far apart, so neither their length nor its load shows that it is behind.
+    @Test
+    void aLoopThatFallsBehindLeavesAThreadThatItsSocketsKeepBusy() throws Exception {
+        SocketLoop behind = thread.newLoop("behind", _ -> {});
+        var hasLeft = new CompletableFuture<Void>();
+        thread.eventLoop().execute(new Runnable() {
+            @Override
+            public void run() {
+                LockSupport.parkNanos(50 * SocketLoop.LONG_TURN_NANOS);
+                if (!hasLeft.isDone()) thread.eventLoop().execute(this);
+            }
+        });
+        behind.post(new Runnable() {
+            @Override
+            public void run() {
+                if (behind.isAway()) hasLeft.complete(null);
+                else behind.post(this);
+            }
+        });
+        try {
+            hasLeft.get(30, SECONDS);
+        } finally {
+            hasLeft.complete(null);
+        }
+    }
 }
