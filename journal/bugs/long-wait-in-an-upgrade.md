@@ -29,6 +29,9 @@ In the longest, the writer stopped 8 s after its spare had begun to listen. That
 
 That fits a rare long wait among short ones, but three stops of each kind do not show that warming up prevents it. The first calls of that run, to a cluster that was cold throughout, waited 41 s. A third run, of today's drill on eight busy cores, failed before its first upgrade, because a cold 5.0.0 answered a single transfer with 429.
 
-**What changed.** The drill now prints its longest wait's bank, call and step, every attempt with its answer, and what the processes logged meanwhile. Its timing and its limit are as they were.
+**What changed.** The drill now prints its longest wait's bank, call and step, every attempt with its answer, and what the processes logged meanwhile. Its limit is as it was.
+
+Once the drill also made offers, a cold 5.0.0 on eight busy cores needed about 25 s to catch up with the load, where the drill gave it 5. One run then failed with 465 of 4,528 offers lapsed and a wait of 17 s, from before
+anything was upgraded. So the first step now lasts until the old build has served the full load promptly for 3 s, and the load pauses in that step while calls are late. Its lapses are left out, as its waits always were. From the second step on nothing has changed.
 
 **Still open.** A cold gateway on starved cores keeps banks waiting. The simulator has no compiler to wait for, so this was not tried there.

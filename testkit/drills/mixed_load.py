@@ -11,7 +11,7 @@ import time
 import uuid
 from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
-from ctypes import c_double
+from ctypes import c_bool, c_double
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
 from multiprocessing.connection import Connection
@@ -128,9 +128,27 @@ class Plan:
     paid_file: Path
 
 
+class WarmUp:
+    """Shared by the banks' processes. Until it is over they pause whenever a call is late, or cold gateways would collapse."""
+
+    def __init__(self) -> None:
+        self.last_late, self.is_over = RawValue(c_double, time.monotonic()), RawValue(c_bool, False)
+
+    def note_a_late_call(self) -> None:
+        self.last_late.value = time.monotonic()
+
+    def holds_back(self) -> bool:
+        return not self.is_over.value and time.monotonic() - self.last_late.value < PROMPT_S
+
+    def try_to_end(self) -> bool:
+        """It ends once the full load has been answered promptly for some seconds, and at the first attempt."""
+        self.is_over.value = time.monotonic() - self.last_late.value >= PROMPT_S + CALM_S
+        return self.is_over.value
+
+
 class Payer:
-    def __init__(self, plan: Plan, last_late: c_double) -> None:
-        self.plan, self.record, self.lock, self.last_late = plan, Record(), threading.Lock(), last_late
+    def __init__(self, plan: Plan, warm_up: WarmUp) -> None:
+        self.plan, self.record, self.lock, self.warm_up = plan, Record(), threading.Lock(), warm_up
         self.doors = [Door(url, plan.token) for url in plan.urls]
         self.door = 0
         self.settled: list[tuple[Call, list[Status]]] = []
@@ -144,6 +162,9 @@ class Payer:
         per_tick, due = self.plan.rate * TICK_S, time.monotonic()
         with ThreadPoolExecutor(256) as senders:
             while not orders.poll(max(0, due - time.monotonic())):
+                if self.warm_up.holds_back():
+                    due += TICK_S
+                    continue
                 jobs = [senders.submit(self.settle, self.transfers(max(1, round(per_tick * (1 - MESSAGES_SHARE)))), due),
                         senders.submit(self.settle, self.message(max(1, round(per_tick * MESSAGES_SHARE))), due)]
                 if self.dice.random() < OFFERS_PER_TICK:
@@ -206,7 +227,7 @@ class Payer:
             cause = "" if is_over else next(f"{status.code} {status.reason}" for status in answers if status.code not in FINAL)
             attempts.append(Attempt(self.plan.urls[door], began, time.monotonic(), cause))
             if not is_over or time.monotonic() - due > PROMPT_S:
-                self.last_late.value = time.monotonic()
+                self.warm_up.note_a_late_call()
             if is_over:
                 if first_door is None:
                     self.door = door
@@ -299,22 +320,18 @@ def is_same(one: Status, other: Status) -> bool:
     return (one.code, one.id, one.place) == (other.code, other.id, other.place)
 
 
-def pay(plan: Plan, orders: Connection, last_late: c_double) -> None:
-    Payer(plan, last_late).run(orders)
+def pay(plan: Plan, orders: Connection, warm_up: WarmUp) -> None:
+    Payer(plan, warm_up).run(orders)
 
 
 class MixedLoad:
     def __init__(self, plans: list[Plan]) -> None:
         self.orders: dict[str, Any] = {}
-        self.last_late = RawValue(c_double, time.monotonic())
+        self.warm_up = WarmUp()
         for plan in plans:
             self.orders[plan.bank], theirs = multiprocessing.Pipe()
-            multiprocessing.Process(target=pay, args=(plan, theirs, self.last_late), daemon=True).start()
+            multiprocessing.Process(target=pay, args=(plan, theirs, self.warm_up), daemon=True).start()
             theirs.close()
-
-    def is_calm(self) -> bool:
-        """Whether every call of the last seconds was answered promptly, and at its first attempt."""
-        return time.monotonic() - self.last_late.value >= CALM_S
 
     def stop(self) -> dict[str, Record]:
         for orders in self.orders.values():
