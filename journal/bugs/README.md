@@ -556,6 +556,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 
 ## Found in 5.0.0, and in the fixes of 6.0.0
 
+- [bank-starved-on-a-shared-thread](bank-starved-on-a-shared-thread.md): After a blackout, a bank fell seconds behind on its gateway's shared thread.
 - [clock-step-ends-messages](clock-step-ends-messages.md): A step of ledger time deleted waiting messages.
 - [clock-step](clock-step.md): Three seconds of fast clocks stopped payments by message for as long as the jump.
 - [copies-that-look-new](copies-that-look-new.md): Two kinds of copy of what 4.0.0 paid were paid again.

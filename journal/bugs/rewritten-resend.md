@@ -9,4 +9,7 @@
 **Open.** Such a seal is one of 5.0.0, or of a payment with a UETR and no date, time or rate. A hash of the old text cannot show which empty elements that had. The safe cure is to answer
 `PDNG`, `content_not_compared`, to all other content that has the paid amount and accounts. It has not been tried, and it would take the final `RJCT AM05` from true corrections.
 
+The neighbouring days are also looked at only if the stamp's own day has no payment. If it has another with the same `TxId`, the resend returns that one. The cure is to look up the return's id
+for each neighbouring day's payment first, and to repeat the answer of one that is used. It has not been built.
+
 **Test.** `RewrittenResendsApiTest`.

@@ -118,14 +118,16 @@ final class VerdictReader {
     }
 
     /// One that cannot be read keeps the names that can, since it objects to what they name.
-    private static SystemVerdict orUnreadable(Element said, boolean isGroup, Supplier<SystemVerdict> read) {
+    private SystemVerdict orUnreadable(Element said, boolean isGroup, Supplier<SystemVerdict> read) {
         try {
             return read.get();
         } catch (Invalid fault) {
             String uetr = firstText(said, "OrgnlUETR");
+            String message =
+                    messageOf(said.at("OrgnlGrpInf").stream().findFirst().orElse(said));
             return new SystemVerdict(
                     firstText(said, "AcctSvcrRef"),
-                    messageOf(said.at("OrgnlGrpInf").stream().findFirst().orElse(said)),
+                    message.isEmpty() && groups.size() == 1 ? messageOf(groups.getFirst()) : message,
                     new References(
                             readableId(said, "OrgnlInstrId"),
                             readableId(said, "OrgnlEndToEndId"),

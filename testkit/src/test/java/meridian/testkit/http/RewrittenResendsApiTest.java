@@ -51,6 +51,26 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
+    @KnownBug("one return has paid twice")
+    void norDoesItReturnThatDaysPaymentWithTheSameTxId() throws Exception {
+        for (String day : List.of("2027-01-05", "2027-01-06")) {
+            String payment = withoutUetr(withBothNames(UUID.randomUUID(), "DAILY", 8, "1"));
+            assertEquals("ACSC", sendUnasked("B03", payment.replace(">2027-01-05<", ">" + day + "<")));
+        }
+        String stamp = "2027-01-05T11:00:00Z";
+        String quote = tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlCreDtTm", stamp))
+                + tag("OrgnlTxId", "DAILY")
+                + tag("OrgnlTxRef", agent("DbtrAgt", "B03"));
+        String sent = pacs004("DAILY", part("R", quote, "0.5"));
+        assertEquals("ACSC", send("B02", sent));
+        String before = balance("B03-8");
+
+        var _ = send("B02", sent.replace(stamp, "2027-01-06T01:00:00+14:00"));
+        String after = balance("B03-8");
+        ExpectedFailure.promise(() -> assertEquals(before, after, "one return has paid twice"));
+    }
+
+    @Test
     void oneThatHasGainedOrLostAnEmptyElementIsNotRejected() throws Exception {
         String sent = pacs008("M", transaction(UUID.randomUUID(), "B01-2", "B02-2", "1"))
                 .replace("<ChrgBr>", tag("IntrBkSttlmDt", DAY) + "<SttlmTmIndctn/><ChrgBr>");

@@ -166,6 +166,7 @@ class VerdictsApiTest extends FollowUpsOverHttp {
         for (String report : List.of(
                 yes + tag("TxInfAndSts", uetr + unreadableNo),
                 yes + tag("TxInfAndSts", one.named() + unreadableNo),
+                one.group("PART") + yes + tag("TxInfAndSts", unreadableNo),
                 yes + one.row(0, "ACCP", crediting("B02-2")),
                 yes + tag("TxInfAndSts", uetr + tag("TxSts", "ACCP") + crediting("B02-2")),
                 one.row(0, "ACCP", tag("StsRsnInf", tag("Rsn", "AC04"))),
