@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /// Messages whose ids hold no seal, on the ledger that release 1.0.0 recorded for [CompatibilityTest].
@@ -15,6 +16,11 @@ class UnsealedTransfersTest extends LiveMessages {
     @Override
     LiveCluster open() throws Exception {
         return LiveCluster.reopen(unpack(CompatibilityTest.ARCHIVE));
+    }
+
+    @BeforeAll
+    void switchRules() throws Exception {
+        cluster.run("propose rules 4 --in 2s --enact").succeeded();
     }
 
     @Test
