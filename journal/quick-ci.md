@@ -31,7 +31,7 @@ One run on the idle machine gave the drills 8 cores, the tests of real processes
 
 We had guessed that the seeds were the trouble, and that tests of real processes mostly wait. They do not: they kept 11 of their 12 cores busy throughout, since every node, gateway and command is a new JVM. The whole run needs about 18,000 s of CPU, which is over nine minutes of all 32 cores. So no schedule reaches ten minutes, and a further gain must come from starting fewer JVMs.
 
-After that run, real processes got 15 cores and the rest 9, which also take over the drills' cores once those are free. The longest classes start first, and the tests' commands no longer check whether `dist/` is stale. By the figures above that should take about twelve minutes. It has not been timed on an idle machine.
+After that run, real processes got 15 cores and the rest 9, which also take over the drills' cores once those are free. The longest classes start first, and the tests' commands no longer check whether `dist/` is stale. We expected about twelve minutes. Two whole runs on an idle machine took 1,071 and 1,029 s, which is no better than before. The tests of real processes took 932 and 899 s of that, though in the first they used only 6,500 s of CPU on their 15 cores. So something other than CPU sets their end. The tests of recorded releases share one lock for their ports, which is the first thing to look at.
 
 ## Faults that never struck
 
