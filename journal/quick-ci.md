@@ -33,6 +33,8 @@ We had guessed that the seeds were the trouble, and that tests of real processes
 
 After that run, real processes got 15 cores and the rest 9, which also take over the drills' cores once those are free. The longest classes start first, and the tests' commands no longer check whether `dist/` is stale. We expected about twelve minutes. Two whole runs on an idle machine took 1,071 and 1,029 s, which is no better than before. The tests of real processes took 932 and 899 s of that, though in the first they used only 6,500 s of CPU on their 15 cores. So something other than CPU sets their end. The tests of recorded releases share one lock for their ports, which is the first thing to look at.
 
+In a third run the host took half of the virtual machine's time. The upgrade drill then failed on its own eight cores before anything was upgraded, since 5.0.0 never kept up with its load. So the fault run and the upgrade now come last, with nothing beside them. By their earlier times that adds about six minutes.
+
 ## Faults that never struck
 
 The simulator's network now fails a test whose rule never touched a message. That exposed rules in 27 files.
