@@ -583,6 +583,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [participant-gets-opening-balances](participant-gets-opening-balances.md): A participant was given every bank's opening balances.
 - [resends-take-answers-back](resends-take-answers-back.md): Resending a large bulk turned final answers back into `PDNG`.
 - [respelled-resend](respelled-resend.md): A paid payment's resend was rejected when a library respelled a time.
+- [restart-report-failed-once](restart-report-failed-once.md): A bank's `restart report` failed in a test of the ceremony.
 - [restarts-lock-the-token](restarts-lock-the-token.md): Restarts with a stale PIN could lock a hardware token.
 - [return-dated-in-another-zone](return-dated-in-another-zone.md): A return with no `RtrId` was paid twice when its date gained a zone.
 - [rewritten-resend](rewritten-resend.md): Two more rewritings made a paid payment rejected.

@@ -1,7 +1,9 @@
-# A bank's `restart report` failed once in a test of the ceremony
+# A bank's `restart report` failed in a test of the ceremony
 
-**How it showed.** In one whole run of CI, `ConsortiumTest` had a newly admitted bank run `restart report --highest-seen 17`, and that exited with 1. Its message was not kept. The test passed in the whole run before, and in one run alone afterwards.
+**How it showed.** In two whole runs of CI, `ConsortiumTest` had banks run `restart report` just after two members were killed, and one of those commands exited with 1. In both runs it was a newly admitted bank's, and in the second the other test of that class failed too. The messages were not kept. Five runs of single tests alone did not show it.
 
-**Cause.** It is unknown. One guess is that the bank's standby was still catching up, just after its key had been replaced. `Standstill` takes any rise of a local height within 2 s for a ledger that still advances. That refusal comes before anything is changed, so the command could simply be run again.
+**The likely cause.** `Standstill` took any rise of a local height within 2 s for a ledger that still advances. A process that was behind when the ledger stopped rises too, and that bank's standby had just been restarted. The refusal comes before anything is changed, so the command could simply be run again.
 
-**Open.** Nobody has reproduced it.
+**What changed.** After it has seen a rise, the command waits 6 s and looks again. It refuses only if the height still rises.
+
+**Open.** The failure was never reproduced, so this is not known to be its cure.

@@ -17,14 +17,22 @@ record Standstill(Cluster cluster) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(200);
 
+    /// A process that was behind when the ledger stopped still takes in its last blocks.
+    private static final Duration CATCHING_UP = Duration.ofSeconds(6);
+
     /// Refuses unless each process that runs here can be asked, and none sees the ledger advance.
     void require() throws IOException, InterruptedException {
         requireAnswers();
+        if (!seesProgress()) return;
+        Thread.sleep(CATCHING_UP);
+        if (seesProgress())
+            throw new CommandFailure("the ledger is still advancing, so it needs no restart; see 'meridian status'");
+    }
+
+    private boolean seesProgress() throws IOException, InterruptedException {
         long seen = Withdrawal.heightAt(cluster, cluster.gatewayProcesses());
         try (var nodes = new OwnNodes(cluster)) {
-            if (nodes.seeProgress() || hasPassed(seen))
-                throw new CommandFailure(
-                        "the ledger is still advancing, so it needs no restart; see 'meridian status'");
+            return nodes.seeProgress() || hasPassed(seen);
         }
     }
 
