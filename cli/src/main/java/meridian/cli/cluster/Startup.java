@@ -15,7 +15,7 @@ import meridian.cli.Progress;
 import meridian.cli.Terminal;
 import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.gateway.api.Api;
-import meridian.gateway.exchange.SandboxFile;
+import meridian.gateway.store.SandboxFile;
 import org.jspecify.annotations.Nullable;
 
 /// Starts processes and watches them come up. One that exits instead is reported with its own reason.

@@ -15,10 +15,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import meridian.client.UnavailableException;
-import meridian.gateway.exchange.Courier;
-import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Exchange;
-import meridian.gateway.exchange.Ticket;
+import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Element;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.NotTaken;
@@ -30,6 +28,8 @@ import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
+import meridian.gateway.letter.Reach;
+import meridian.gateway.letter.Ticket;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
@@ -123,7 +123,7 @@ final class MessageRoutes {
         int bank = message.receiverFrom(call.gateway().bank(), translator(call, message::hasKnownAgents));
         Duration timeout = call.writeTimeout();
         return call.answer(inTime(exchange(call).deliver(bank, message, timeout), timeout), sent -> {
-            boolean isDelivered = sent.reach() == Courier.Reach.TAKEN;
+            boolean isDelivered = sent.reach() == Reach.TAKEN;
             ObjectNode json = Json.object().put("status", isDelivered ? "delivered" : "pending");
             if (!isDelivered) json.put("reason", sent.reach().name().toLowerCase(Locale.ROOT));
             json.put("to", call.gateway().roster().nameOfBank(bank))

@@ -18,6 +18,13 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
 import meridian.client.post.Post;
+import meridian.gateway.courier.Courier;
+import meridian.gateway.courier.Notices;
+import meridian.gateway.followup.Originals;
+import meridian.gateway.followup.Returns;
+import meridian.gateway.followup.Statuses;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
 import meridian.gateway.iso.Investigation;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
@@ -29,6 +36,20 @@ import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.letter.Note;
+import meridian.gateway.letter.SignedVerdict;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.letter.Unreadable;
+import meridian.gateway.payee.Desk;
+import meridian.gateway.payee.Verdicts;
+import meridian.gateway.payer.Allowance;
+import meridian.gateway.payer.Offering;
+import meridian.gateway.payer.Offers;
+import meridian.gateway.payer.Patience;
+import meridian.gateway.payer.Vouchers;
+import meridian.gateway.shard.Shards;
+import meridian.gateway.store.FateStore;
+import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
 import meridian.protocol.wire.Reader;
@@ -67,6 +88,7 @@ public final class Exchange {
     public Exchange(
             Gateway gateway,
             Loop loop,
+            Shards shards,
             Executor helpers,
             RandomGenerator random,
             FateStore store,

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -16,12 +17,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.client.store.BackupSettings;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.letter.Unreadable;
+import meridian.gateway.shard.Shards;
+import meridian.gateway.store.FateStore;
+import meridian.gateway.store.FolderSpool;
+import meridian.gateway.store.LetterShelf;
+import meridian.gateway.store.OwnDisk;
+import meridian.gateway.store.RocksFates;
+import meridian.gateway.store.Spool;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Role;
@@ -134,7 +144,7 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// Its position was that of the oldest credit that the bank's system had yet to take. If none has reached
     /// the disk, every credit may be owed.
-    static void retire(Path formerFolder, Spool spool) {
+    public static void retire(Path formerFolder, Spool spool) {
         try {
             if (spool.mark() != null || spool.putMark(markOf(formerFolder)).join())
                 DurableFiles.deleteTree(formerFolder);
@@ -177,6 +187,15 @@ public final class ExchangeHost implements AutoCloseable {
                 .join();
     }
 
+    /// They start with the process's first life.
+    private static final class ShardThreads {
+        static final List<Loop> OF_PROCESS = IntStream.range(0, HELPING_THREADS)
+                .<Loop>mapToObj(index -> new ThreadLoop("shard-" + index))
+                .toList();
+
+        private ShardThreads() {}
+    }
+
     private final class Machine implements Lives.Ground {
         /// The bank's own, since it waits for the bank's disk.
         private @Nullable ThreadLoop thread;
@@ -185,6 +204,11 @@ public final class ExchangeHost implements AutoCloseable {
         public synchronized Loop thread() {
             if (thread == null) thread = new ThreadLoop("messages-" + gateway.bank());
             return thread;
+        }
+
+        @Override
+        public List<Loop> shardThreads() {
+            return ShardThreads.OF_PROCESS;
         }
 
         synchronized void stop() {
@@ -197,8 +221,8 @@ public final class ExchangeHost implements AutoCloseable {
         }
 
         @Override
-        public Exchange exchange(Gateway view, Loop loop, FateStore store) {
-            return new Exchange(view, loop, HELPERS, new SecureRandom(), store, spool, keys, translator);
+        public Exchange exchange(Gateway view, Loop loop, Shards shards, FateStore store) {
+            return new Exchange(view, loop, shards, HELPERS, new SecureRandom(), store, spool, keys, translator);
         }
 
         @Override

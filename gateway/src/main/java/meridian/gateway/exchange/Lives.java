@@ -1,10 +1,13 @@
 package meridian.gateway.exchange;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.gateway.shard.Shards;
+import meridian.gateway.store.FateStore;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +23,15 @@ public final class Lives {
 
     /// What a life runs on.
     public interface Ground {
+        /// The bank's *hub*, which has all that is not shared out among its shards.
         Loop thread();
+
+        List<Loop> shardThreads();
 
         /// The life closes it before the next one asks.
         FateStore store();
 
-        Exchange exchange(Gateway gateway, Loop loop, FateStore store);
+        Exchange exchange(Gateway gateway, Loop loop, Shards shards, FateStore store);
 
         void failed(RuntimeException cause);
     }
@@ -86,8 +92,14 @@ public final class Lives {
         final Gateway view = gateway.untilRestart();
         final Loop thread = ground.thread();
         final FateStore store = ground.store();
-        final Exchange exchange = ground.exchange(view, this, store);
+        final Shards shards = new Shards(
+                ground.shardThreads().stream().<Loop>map(OnShard::new).toList());
+        final Exchange exchange = ground.exchange(view, this, shards, store);
         volatile boolean hasEnded;
+
+        /// A shard has failed, and the hub is yet to end the life.
+        volatile boolean isFailing;
+
         CompletableFuture<?> saved = CompletableFuture.allOf();
 
         @Override
@@ -123,6 +135,48 @@ public final class Lives {
                 ground.failed(e);
                 thread.after(PAUSE_AFTER_FAILURE, Lives.this::wake);
                 end();
+            }
+        }
+
+        /// The life's share of a shard's thread. Only the hub ends a life, so it tells the hub.
+        private final class OnShard implements Loop {
+            private final Loop shared;
+
+            OnShard(Loop shared) {
+                this.shared = shared;
+            }
+
+            @Override
+            public void post(Runnable task) {
+                shared.post(() -> runIfAlive(task));
+            }
+
+            @Override
+            public void after(long delayNanos, Runnable task) {
+                shared.after(delayNanos, () -> runIfAlive(task));
+            }
+
+            @Override
+            public long nanoTime() {
+                return shared.nanoTime();
+            }
+
+            @Override
+            public long wallMillis() {
+                return shared.wallMillis();
+            }
+
+            private void runIfAlive(Runnable task) {
+                if (hasEnded || isFailing) return;
+                try {
+                    if (view.isOutdated()) Life.this.post(() -> {});
+                    else task.run();
+                } catch (RuntimeException e) {
+                    isFailing = true;
+                    Life.this.post(() -> {
+                        throw e;
+                    });
+                }
             }
         }
 

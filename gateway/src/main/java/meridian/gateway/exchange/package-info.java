@@ -1,4 +1,3 @@
-/// Ask, then pay: offers to the payee's bank, its inbox and its verdicts, and how it learns the outcome.
-/// `docs/payments.md`
-/// has the rules, and `model/messages.py` checks them.
+/// Joins the parts of a bank's messages, and begins and ends them. `docs/payments.md` has the rules, and
+/// `model/messages.py` checks them.
 package meridian.gateway.exchange;

@@ -21,14 +21,10 @@ import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
-import meridian.gateway.exchange.Courier;
-import meridian.gateway.exchange.Delivery;
 import meridian.gateway.exchange.Exchange;
-import meridian.gateway.exchange.Fate;
-import meridian.gateway.exchange.FateStore;
 import meridian.gateway.exchange.Lives;
-import meridian.gateway.exchange.Ticket;
-import meridian.gateway.exchange.Tray;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
 import meridian.gateway.iso.BookkeepingIds;
 import meridian.gateway.iso.ByBank;
 import meridian.gateway.iso.Directory;
@@ -48,6 +44,11 @@ import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Reach;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.shard.Shards;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.FateStore;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -75,6 +76,7 @@ public final class BankSystems {
     private final class Life implements Lives.Ground {
         final Gateway core;
         final Loop loop;
+        final List<Loop> shardThreads;
         final SaltKeys keys;
         final SimSpool spool;
         final Lives exchanges;
@@ -83,6 +85,7 @@ public final class BankSystems {
         Life(SimGateway gateway) {
             core = gateway.core();
             loop = gateway.loop("messages");
+            shardThreads = List.of(gateway.loop("shard-0"), gateway.loop("shard-1"), gateway.loop("shard-2"));
             keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
             spool = gateway.spool();
             spool.fates.newProcess();
@@ -95,13 +98,19 @@ public final class BankSystems {
         }
 
         @Override
-        public Exchange exchange(Gateway view, Loop share, FateStore store) {
-            return new Exchange(view, share, loop::post, dice.fork(), store, spool, keys, () -> translator(core, loop));
+        public Exchange exchange(Gateway view, Loop share, Shards shards, FateStore store) {
+            return new Exchange(
+                    view, share, shards, loop::post, dice.fork(), store, spool, keys, () -> translator(core, loop));
         }
 
         @Override
         public Loop thread() {
             return loop;
+        }
+
+        @Override
+        public List<Loop> shardThreads() {
+            return shardThreads;
         }
 
         @Override
@@ -335,12 +344,12 @@ public final class BankSystems {
     }
 
     /// Sends a camt.056.
-    public void recall(SimGateway gateway, int payee, Consumer<Courier.Reach> then) {
+    public void recall(SimGateway gateway, int payee, Consumer<Reach> then) {
         recall(gateway, payee, "C", then);
     }
 
     /// The same, under this name. Its text names no bank, as if by a BIC whose row the directory can change.
-    public void recall(SimGateway gateway, int payee, String name, Consumer<Courier.Reach> then) {
+    public void recall(SimGateway gateway, int payee, String name, Consumer<Reach> then) {
         String camt056 =
                 "<FIToFIPmtCxlReq><Assgnmt><Id>%s</Id><Assgne><Agt><FinInstnId><BICFI>COBADEFF</BICFI></FinInstnId></Agt></Assgne></Assgnmt><Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg></FIToFIPmtCxlReq>"
                         .formatted(name);

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.IntFunction;
-import meridian.gateway.exchange.Delivery;
+import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Verdict;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;

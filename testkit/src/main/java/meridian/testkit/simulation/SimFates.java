@@ -12,11 +12,11 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import meridian.client.Reasons;
 import meridian.client.UnavailableException;
-import meridian.gateway.exchange.Fate;
-import meridian.gateway.exchange.FateStore;
-import meridian.gateway.exchange.Ticket;
 import meridian.gateway.iso.Gist;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.FateStore;
 import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 

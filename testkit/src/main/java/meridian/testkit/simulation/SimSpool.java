@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import meridian.gateway.exchange.Spool;
+import meridian.gateway.letter.Note;
+import meridian.gateway.store.Spool;
 import org.jspecify.annotations.Nullable;
 
 /// It outlives a process, and ends with its disk.
@@ -19,7 +20,7 @@ public final class SimSpool implements Spool {
     private boolean isFailing;
     private int runOut;
     private int neighbour = -1;
-    private long disk = UNNAMED;
+    private long disk = Note.UNNAMED_DISK;
     private @Nullable Mark mark;
 
     /// Meanwhile it can neither write nor read a message.
@@ -67,7 +68,7 @@ public final class SimSpool implements Spool {
 
     @Override
     public boolean mayBeOn(long named) {
-        return named != UNNAMED && named == disk;
+        return named != Note.UNNAMED_DISK && named == disk;
     }
 
     public void shareWith(int bank) {

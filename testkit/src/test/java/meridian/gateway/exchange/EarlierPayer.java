@@ -16,6 +16,8 @@ import meridian.gateway.iso.Return;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.letter.Note;
+import meridian.gateway.letter.Ticket;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -32,7 +34,7 @@ import meridian.testkit.simulation.SimGateway;
 public final class EarlierPayer {
     private static final byte ACCEPTED = 0x0C;
     private static final long LEASE_MS = 3_000;
-    private static final Bytes NO_VOUCHER = new Bytes(new byte[Vouchers.BYTES]);
+    private static final Bytes NO_VOUCHER = new Bytes(new byte[Ticket.VOUCHER_BYTES]);
 
     private final Consortium consortium;
     private final Bytes xml;

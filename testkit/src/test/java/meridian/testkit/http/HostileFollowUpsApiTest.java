@@ -12,7 +12,7 @@ import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.gateway.exchange.FateStore;
+import meridian.gateway.store.FateStore;
 import org.junit.jupiter.api.Test;
 
 /// No number of resends or of namesakes harms another bank.

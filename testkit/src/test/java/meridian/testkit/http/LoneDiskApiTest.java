@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
 import java.util.UUID;
-import meridian.gateway.exchange.SandboxFile;
+import meridian.gateway.store.SandboxFile;
 import org.junit.jupiter.api.Test;
 
 /// One process with no spare serves both banks. The nodes are on loopback and their folders lie

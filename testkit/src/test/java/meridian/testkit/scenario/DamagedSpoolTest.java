@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.UUID;
-import meridian.gateway.exchange.Spool;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.store.Spool;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.invariant.Agreement.Offer;

@@ -16,7 +16,7 @@ import meridian.client.Answer;
 import meridian.client.Reasons;
 import meridian.client.StampedIds;
 import meridian.client.Status;
-import meridian.gateway.exchange.Delivery;
+import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.act.Change;
 import meridian.protocol.message.ClientMessage;

@@ -10,13 +10,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
-import meridian.gateway.exchange.Courier.Reach;
-import meridian.gateway.exchange.Delivery;
-import meridian.gateway.exchange.Fate;
-import meridian.gateway.exchange.Spool;
-import meridian.gateway.exchange.Ticket;
+import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Reach;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.Spool;
 import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;

@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import meridian.gateway.exchange.Courier;
-import meridian.gateway.exchange.Delivery;
-import meridian.gateway.exchange.Tray;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
 import meridian.gateway.iso.Kind;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Reach;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
@@ -216,7 +216,7 @@ class ReturnsTest {
     @CsvSource({"false, false", "true, false", "false, true"})
     void messagesOutliveBothProcessesAndEitherDisk(boolean wipesPayer, boolean wipesPayee) {
         assertEquals(Verdict.PAID, giveBack(payee, new Part(PAYEE, paid(10), "a", 1)));
-        assertEquals(Courier.Reach.IN_INBOX, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(Reach.IN_INBOX, this.<Reach>await(then -> systems.recall(payer, PAYEE, then)));
         if (wipesPayer) payer.wipe();
         if (wipesPayee) payee.wipe();
         restartBoth();
@@ -247,9 +247,9 @@ class ReturnsTest {
         systems.poll(payee, 0, Duration.ZERO, _ -> {});
         payee.spool().setFailing(true);
         consortium.runFor(Duration.ofSeconds(5));
-        assertEquals(Courier.Reach.NOT_REACHED, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(Reach.NOT_REACHED, this.<Reach>await(then -> systems.recall(payer, PAYEE, then)));
         payee.spool().setFailing(false);
-        assertEquals(Courier.Reach.IN_INBOX, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(Reach.IN_INBOX, this.<Reach>await(then -> systems.recall(payer, PAYEE, then)));
         payer.wipe();
         restartBoth();
 
@@ -340,15 +340,15 @@ class ReturnsTest {
 
     @Test
     void aRecallIsRepeatedUntilTheOtherSystemHasTakenIt() {
-        assertEquals(Courier.Reach.NOT_REACHED, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(Reach.NOT_REACHED, this.<Reach>await(then -> systems.recall(payer, PAYEE, then)));
         wipe(payee);
-        assertEquals(Courier.Reach.IN_INBOX, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(Reach.IN_INBOX, this.<Reach>await(then -> systems.recall(payer, PAYEE, then)));
         wipe(payee);
         assertEquals(List.of(Kind.RECALL), toldAt(payee));
 
         consortium.runFor(Duration.ofSeconds(1));
         wipe(payee);
-        assertEquals(Courier.Reach.TAKEN, this.<Courier.Reach>await(then -> systems.recall(payer, PAYEE, then)));
+        assertEquals(Reach.TAKEN, this.<Reach>await(then -> systems.recall(payer, PAYEE, then)));
         assertEquals(List.of(), toldAt(payee));
     }
 }

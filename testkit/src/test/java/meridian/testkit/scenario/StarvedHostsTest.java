@@ -9,7 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
-import meridian.gateway.exchange.Delivery;
+import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Verdict;
 import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;

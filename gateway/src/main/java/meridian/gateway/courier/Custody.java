@@ -1,0 +1,87 @@
+package meridian.gateway.courier;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import meridian.client.core.Gateway;
+import meridian.gateway.letter.Note;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.letter.Unreadable;
+import meridian.gateway.store.Spool;
+import meridian.gateway.store.Spool.Item;
+import meridian.gateway.store.Spool.Side;
+import meridian.protocol.port.Loop;
+import meridian.protocol.wire.MalformedException;
+import meridian.protocol.wire.Reader;
+import org.jspecify.annotations.Nullable;
+
+/// The rules by which sender and receiver alike keep a message in their [Spool].
+final class Custody {
+    /// It outlasts a long weekend.
+    private static final Duration LIFE = Duration.ofDays(7);
+
+    /// No message runs out so soon after a start, when a clock may yet be set right and a receiver may yet return. It
+    /// is
+    /// shorter than the [life][meridian.gateway.exchange.Lives] that a knock begins.
+    private static final Duration GRACE = Duration.ofMinutes(5);
+
+    private static final System.Logger LOG = System.getLogger(Custody.class.getName());
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Spool spool;
+    private final long startNanos;
+    private final long startMs;
+
+    Custody(Gateway gateway, Loop loop, Spool spool) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.spool = spool;
+        startNanos = loop.nanoTime();
+        startMs = loop.wallMillis();
+    }
+
+    /// The ledger's clock stands still in an outage, so this gateway's own may lengthen a life. It never shortens one.
+    Item itemOf(Side side, int bank, Ticket.Ref ref, int bytes) {
+        return new Item(side, bank, ref, Math.max(gateway.agents().timeMillis(), loop.wallMillis()), bytes);
+    }
+
+    /// The message that these stored bytes are. Null, and logged, unless they have the item's hash.
+    Note.@Nullable Notice check(Item item, byte[] stored) {
+        int sender = item.side() == Side.FROM ? item.bank() : gateway.bank();
+        try {
+            if (Reader.decode(stored, Note.VARIANTS::read) instanceof Note.Notice notice
+                    && notice.ref(sender).equals(item.ref())) return notice;
+        } catch (MalformedException _) {
+            // That is damage too.
+        }
+        log(Level.ERROR, item, "is damaged on this disk, so it takes another copy or a resend");
+        return null;
+    }
+
+    /// Says whether its time is over by the ledger's clock and by this gateway's, whose steps ahead do not count. If
+    /// so,
+    /// it is left to the operator, and the caller ends it.
+    boolean runsOut(Item item) {
+        long runningMs = Duration.ofNanos(loop.nanoTime() - startNanos).toMillis();
+        long ownMs = Math.min(loop.wallMillis(), startMs + runningMs);
+        long ageMs = Math.min(gateway.agents().timeMillis(), ownMs) - item.madeMs();
+        if (ageMs <= LIFE.toMillis() || runningMs < GRACE.toMillis()) return false;
+        log(Level.ERROR, item, "has run out: nobody has acknowledged it in seven days");
+        spool.setAside(item);
+        return true;
+    }
+
+    void reportVoided(Item item) {
+        log(Level.WARNING, item, "is dropped, since its transfer was not made or a restart ceremony has voided it");
+    }
+
+    private void log(Level level, Item item, String what) {
+        String own = Unreadable.nameOf(gateway, gateway.bank());
+        String other = Unreadable.nameOf(gateway, item.bank());
+        boolean isOwn = item.side() != Side.FROM;
+        LOG.log(
+                level,
+                "the message %s from %s to %s %s"
+                        .formatted(item.ref(), isOwn ? own : other, isOwn ? other : own, what));
+    }
+}

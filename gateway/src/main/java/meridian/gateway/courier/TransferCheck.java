@@ -1,0 +1,54 @@
+package meridian.gateway.courier;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.Answer;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.Posted;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.letter.Note;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.port.Loop;
+
+/// Finds out whether the transfer was made that a stored message tells of, when no request is left to say so.
+record TransferCheck(Gateway gateway, Loop loop) {
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    enum Finding {
+        PAID,
+        /// Its id has gone to something else.
+        NEVER,
+        UNUSED,
+        UNKNOWN
+    }
+
+    /// Completes on the loop.
+    CompletableFuture<Finding> of(Note.Notice notice, int receiver) {
+        return gateway.lookup(requireNonNull(notice.paid()).id(), 0, PATIENCE)
+                .thenCompose(found -> {
+                    Answer used = found.answer();
+                    if (used == null) return completedFuture(Finding.UNUSED);
+                    if (!used.isApplied())
+                        return completedFuture(used.status().isCertified() ? Finding.NEVER : Finding.UNKNOWN);
+                    return gateway.receiptAt(used.height(), used.index(), PATIENCE)
+                            .thenApplyAsync(
+                                    receipt ->
+                                            seals(receipt.operation(), notice, receiver) ? Finding.PAID : Finding.NEVER,
+                                    loop::post);
+                })
+                .handleAsync((finding, _) -> finding == null ? Finding.UNKNOWN : finding, loop::post);
+    }
+
+    private boolean seals(Operation made, Note.Notice notice, int receiver) {
+        var sent = Posted.ofLetter(notice.xml()).soleTransfer().transactions().getFirst();
+        return made instanceof Operation.Transfer transfer
+                && transfer.to().bank() == receiver
+                && Seal.binds(
+                        transfer.reference(),
+                        requireNonNull(notice.paid()).salt().array(),
+                        sent.content());
+    }
+}

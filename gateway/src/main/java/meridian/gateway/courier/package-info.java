@@ -1,0 +1,2 @@
+/// Both ends of the messages that need no verdict.
+package meridian.gateway.courier;

@@ -1,0 +1,66 @@
+package meridian.gateway.inbox;
+
+import java.util.List;
+import java.util.UUID;
+import meridian.gateway.iso.IdentifierCheck;
+import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.Message.References;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.Fate;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.wire.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/// One message in a bank's inbox.
+public sealed interface Delivery {
+    /// A payment that waits for the bank's verdict.
+    ///
+    /// @param account that it would credit, or null if the verdict must name one
+    record Offered(Ticket ticket, long amount, @Nullable AccountId account, String salt, Bytes xml)
+            implements Delivery {}
+
+    /// A message that needs no verdict.
+    ///
+    /// @param credit that it seals, or null if it moves nothing
+    /// @param original the id of the payment that its sender says it returns, or null
+    record Told(
+            Kind kind,
+            int from,
+            Ticket.Ref ref,
+            Bytes xml,
+            @Nullable Fate credit,
+            String salt,
+            @Nullable UUID original) implements Delivery {}
+
+    /// The final outcome of a payment.
+    record Ended(Fate fate, Pacs002.Entry status) implements Delivery {
+        /// Whether it is, or with a short seal may be, the credit of a return or a pacs.009.
+        boolean hasMessage() {
+            if (!fate.isCredit()) return false;
+            if (fate.seal().isLongSeal()) return IdentifierCheck.announcesMessage(fate.seal());
+            return status.messageType().isEmpty()
+                    ? Seal.mayBeOfReturn(fate.id(), fate.seal())
+                    : Kind.BANK_TRANSFER.mayBe(status.messageType());
+        }
+
+        /// Where the message itself is not at hand.
+        public static Ended of(Fate fate) {
+            return new Ended(
+                    fate,
+                    new Pacs002.Entry(
+                            fate.id(),
+                            "",
+                            "",
+                            new References("", "", "", fate.id().toString()),
+                            fate.verdict(),
+                            List.of(),
+                            fate.ref().toString(),
+                            fate.height(),
+                            fate.index(),
+                            "",
+                            ""));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/// What waits for a bank's own system.
+package meridian.gateway.inbox;

@@ -1,0 +1,246 @@
+package meridian.gateway.payee;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import meridian.client.UnavailableException;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.iso.Customer;
+import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.NotTaken;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Stance;
+import meridian.gateway.iso.SystemVerdict;
+import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.json.Invalid;
+import meridian.gateway.store.Fate;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
+
+/// Applies the statuses of one request to the offers that they mean. It finds every objection before it takes a yes,
+/// and gives each status an answer. It belongs to the exchange's loop.
+final class Hearing {
+    private static final int MAX_NOTE_LENGTH = 105;
+    private static final int MAX_REF_LENGTH = 35;
+    private static final String STAYS_REJECTED = "a rejection is final; its payer has to send a new payment";
+
+    private final Verdicts finder;
+    private final Desk desk;
+    private final Supplier<Translator> translator;
+    private final int bank;
+    private final List<SystemVerdict> said;
+    /// By the position of a status. Null until it has been heard.
+    private final List<@Nullable List<Pacs002.Entry>> answers = new ArrayList<>();
+
+    private final Set<String> acceptedRefs = new HashSet<>();
+    private final Set<String> objectedRefs = new HashSet<>();
+    private final Set<String> objectedMessages = new HashSet<>();
+    /// The offers that have a `TxInfAndSts` of their own, by their `MsgId`.
+    private final Map<String, Set<Case>> listed = new HashMap<>();
+
+    Hearing(Verdicts finder, Desk desk, Supplier<Translator> translator, int bank, List<SystemVerdict> said) {
+        this.finder = finder;
+        this.desk = desk;
+        this.translator = translator;
+        this.bank = bank;
+        this.said = said;
+        var creditors = new HashMap<String, Optional<Customer>>();
+        for (SystemVerdict each : said) {
+            answers.add(null);
+            if (each.stance() == Stance.YES) acceptedRefs.add(each.ref());
+            // A yes that names no account means the offer's.
+            Optional<Customer> creditor =
+                    Optional.of(each.particulars().creditor()).filter(Customer::hasAccount);
+            if ((creditor.isPresent() || each.stance() == Stance.YES)
+                    && !creditor.equals(creditors.computeIfAbsent(each.ref(), _ -> creditor)))
+                objectedRefs.add(each.ref());
+            if (each.objects() && each.isOfGroup()) objectedMessages.add(SystemVerdict.nameIn(each.messageId()));
+            else if (each.objects()) objectedRefs.add(each.ref());
+        }
+    }
+
+    /// Hears what has found no offer so far, and says whether an offer that is yet to come could change an answer.
+    /// Nothing else is tried again, since a later offer may have the same identifiers.
+    boolean proceed() {
+        List<Integer> open = new ArrayList<>();
+        for (int i = 0; i < said.size(); i++) {
+            if (isOpen(i)) open.add(i);
+            if (isOpen(i) || !said.get(i).fault().isEmpty()) noteObjection(said.get(i));
+        }
+        for (boolean isGroup : List.of(false, true)) {
+            for (int i : open) {
+                if (said.get(i).isOfGroup() == isGroup) answers.set(i, hear(said.get(i)));
+            }
+        }
+        return open.stream().anyMatch(this::isOpen);
+    }
+
+    List<Pacs002.Entry> answers() {
+        var all = new ArrayList<Pacs002.Entry>();
+        for (List<Pacs002.Entry> each : answers) {
+            if (each != null) all.addAll(each);
+        }
+        return all;
+    }
+
+    private boolean isOpen(int position) {
+        List<Pacs002.Entry> answer = answers.get(position);
+        return answer == null
+                || (answer.size() == 1
+                        && answer.getFirst().verdict().detail().equals(NotTaken.UNKNOWN_PAYMENT.label())
+                        && CaseNames.mayMeanOneNotHandedOut(said.get(position)));
+    }
+
+    /// One that gives no `ref` objects to every offer that it may mean. So does such a yes with an account, which is
+    /// never taken, so that no other yes pays to another.
+    private void noteObjection(SystemVerdict verdict) {
+        if (!(verdict.objects() || namesAccount(verdict))
+                || verdict.isOfGroup()
+                || !CaseNames.refIn(verdict).isEmpty()) return;
+        for (Case each : desk.names().namedBy(verdict)) {
+            if (each.hasIdentifiersIn(verdict))
+                objectedRefs.add(each.ticket.ref().toString());
+        }
+    }
+
+    private List<Pacs002.Entry> hear(SystemVerdict verdict) {
+        if (!verdict.fault().isEmpty()) {
+            String cause = verdict.fault().substring(0, Math.min(verdict.fault().length(), MAX_NOTE_LENGTH));
+            Pacs002.Entry answer = notTaken(verdict, NotTaken.MALFORMED_MESSAGE);
+            return List.of(answer.saying(answer.verdict(), cause));
+        }
+        try {
+            return verdict.isOfGroup() ? hearGroup(verdict) : List.of(hearTransaction(verdict));
+        } catch (UnavailableException | Invalid _) {
+            // The directory cannot be read just now.
+            return List.of(notTaken(verdict, NotTaken.UNAVAILABLE));
+        }
+    }
+
+    private Pacs002.Entry hearTransaction(SystemVerdict verdict) {
+        return switch (finder.meantBy(verdict)) {
+            case Verdicts.Meant.Offer(Case offer) -> {
+                listed.computeIfAbsent(SystemVerdict.nameIn(offer.messageId), _ -> new HashSet<>())
+                        .add(offer);
+                yield judge(offer, verdict);
+            }
+            case Verdicts.Meant.Forgotten(Fate fate) ->
+                afterwards(Delivery.Ended.of(fate).status(), fate.isCredit(), verdict, false);
+            case Verdicts.Meant.Nothing(NotTaken why) -> notTaken(verdict, whyUndecided(verdict, why));
+        };
+    }
+
+    /// A group's rejection ends each offer of its message. Any other status decides none, and is answered only if it
+    /// stands alone, objects, or would accept an offer that is left waiting.
+    private List<Pacs002.Entry> hearGroup(SystemVerdict group) {
+        String name = SystemVerdict.nameIn(group.messageId());
+        Set<Case> own = listed.getOrDefault(name, Set.of());
+        boolean hasRows = !own.isEmpty() || (name.isEmpty() && said.stream().anyMatch(each -> !each.isOfGroup()));
+        if (hasRows && group.stance() == Stance.UNDECIDED) return List.of();
+        List<Case> offers = finder.ofMessage(group, own);
+        // Each offer comes with its bulk's MsgId, so a report on one may count only that.
+        List<Case> rest = offers.stream()
+                .filter(each -> own.contains(each) ? isWaiting(each) : own.size() < group.groupSize())
+                .filter(each -> !isAlsoAccepted(each))
+                .filter(each -> !hasRows || isWaiting(each) || (group.objects() && mayBePaid(each)))
+                .toList();
+        if (rest.isEmpty())
+            return hasRows ? List.of() : List.of(notTaken(group, whyUndecided(group, NotTaken.UNKNOWN_PAYMENT)));
+        if (group.stance() != Stance.NO && rest.stream().anyMatch(Hearing::isWaiting))
+            return List.of(notTaken(group, whyUndecided(group, NotTaken.MISSING_REF)));
+        boolean isOfOnePayer =
+                offers.stream().map(each -> each.ticket.payer()).distinct().count() == 1;
+        if (!isOfOnePayer || (offers.size() > group.groupSize() && own.size() < group.groupSize()))
+            return List.of(notTaken(group, NotTaken.AMBIGUOUS_PAYMENT));
+        return rest.stream().map(each -> judge(each, group)).toList();
+    }
+
+    private Pacs002.Entry judge(Case offer, SystemVerdict verdict) {
+        boolean namesAccount = namesAccount(verdict);
+        AccountId account = namesAccount && (isWaiting(offer) || mayBePaid(offer))
+                ? verdict.accountFor(offer.route, offer.account, bank, translator.get())
+                : null;
+        if (!isWaiting(offer)) {
+            boolean isDiverted = account != null && offer.account != null && !account.equals(offer.account);
+            return afterwards(offer.status(), mayBePaid(offer), verdict, isDiverted);
+        }
+        if (verdict.stance() == Stance.YES) {
+            // Any other name may be copied from an offer of which this gateway has no trace.
+            if (CaseNames.refIn(verdict).isEmpty()) return notTaken(verdict, NotTaken.MISSING_REF);
+            if (isObjectedTo(offer)) return notTaken(verdict, NotTaken.CONFLICTING_STATUSES);
+            if (namesAccount && account == null && !verdict.repeatsAccountOf(offer.route))
+                return notTaken(verdict, NotTaken.UNKNOWN_ACCOUNT);
+        } else if (verdict.stance() != Stance.NO) {
+            return notTaken(verdict, whyUndecided(verdict, NotTaken.NOT_A_VERDICT));
+        } else if (isAlsoAccepted(offer)) {
+            return notTaken(verdict, NotTaken.CONFLICTING_STATUSES);
+        }
+        desk.judged(offer, verdict.code(), account);
+        return offer.status();
+    }
+
+    private static boolean namesAccount(SystemVerdict verdict) {
+        return verdict.stance() == Stance.YES
+                && verdict.particulars().creditor().hasAccount();
+    }
+
+    private boolean isObjectedTo(Case offer) {
+        return objectedRefs.contains(offer.ticket.ref().toString())
+                || objectedMessages.contains(SystemVerdict.nameIn(offer.messageId))
+                || objectedMessages.contains("");
+    }
+
+    private boolean isAlsoAccepted(Case offer) {
+        return acceptedRefs.contains(offer.ticket.ref().toString());
+    }
+
+    /// The first verdict stands. One that goes against it is told what is left to do.
+    private static Pacs002.Entry afterwards(
+            Pacs002.Entry status, boolean mayBePaid, SystemVerdict verdict, boolean isDiverted) {
+        Verdict now = status.verdict();
+        if (!mayBePaid) return verdict.stance() == Stance.YES ? status.saying(now, STAYS_REJECTED) : status;
+        if (!verdict.objects() && !isDiverted) return status;
+        NotTaken why = NotTaken.ALREADY_ACCEPTED;
+        return status.saying(new Verdict(now.status(), "", why.label()), why.advice());
+    }
+
+    private static boolean isWaiting(Case offer) {
+        return offer.code == null && offer.fate == null;
+    }
+
+    private static boolean mayBePaid(Case offer) {
+        return offer.fate == null ? offer.isAccepted() : offer.fate.isCredit();
+    }
+
+    /// @param otherwise the reason for a yes or a no
+    private static NotTaken whyUndecided(SystemVerdict verdict, NotTaken otherwise) {
+        return switch (verdict.stance()) {
+            case YES, NO -> otherwise;
+            case NOT_POSTED -> NotTaken.NOT_POSTED;
+            case UNDECIDED -> NotTaken.NOT_A_VERDICT;
+            case UNKNOWN -> NotTaken.UNKNOWN_STATUS;
+        };
+    }
+
+    private static Pacs002.Entry notTaken(SystemVerdict verdict, NotTaken why) {
+        boolean isRead = verdict.fault().isEmpty();
+        return new Pacs002.Entry(
+                null,
+                isRead ? verdict.messageId() : "",
+                verdict.type().isEmpty() ? Kind.PAYMENT.type() : verdict.type(),
+                verdict.references(),
+                Verdict.pending(why.label()),
+                List.of(why.advice()),
+                isRead || verdict.ref().length() <= MAX_REF_LENGTH ? verdict.ref() : "",
+                0,
+                0,
+                "",
+                "");
+    }
+}

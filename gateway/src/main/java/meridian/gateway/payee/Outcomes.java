@@ -1,0 +1,206 @@
+package meridian.gateway.payee;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import meridian.client.Feed;
+import meridian.client.Lineage;
+import meridian.client.ProvenPage;
+import meridian.client.core.Gateway;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
+import meridian.gateway.letter.SpareRoom;
+import meridian.gateway.store.Credits;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.Spool;
+import meridian.protocol.flow.Budget;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.FeedEntry;
+import org.jspecify.annotations.Nullable;
+
+/// The outcomes that the bank's system has not acknowledged. The feed has every credit, so none need be stored: a
+/// *mark* on disk says below which place all were acknowledged, and those that memory lacks are read again. A rejection
+/// that a
+/// restart has lost is found by its ticket. It belongs to the exchange's loop.
+public final class Outcomes {
+    private static final int MOST_HELD = 50_000;
+    private static final int MOST_GAPS = 4096;
+
+    /// About what one takes, with its identifiers and its slot in the tray.
+    private static final int WEIGHT = 1024;
+
+    /// So many rejections are held however full the heap is.
+    private static final int LEAST_REJECTIONS = 4096;
+
+    private static final Duration TICK = Duration.ofSeconds(1);
+
+    /// A mark that has only passed other entries saves no more than their reading.
+    private static final int TICKS_OF_AN_IDLE_MARK = 60;
+
+    private record Place(long height, int index) implements Comparable<Place> {
+        private static final Comparator<Place> ORDER =
+                Comparator.comparingLong(Place::height).thenComparingInt(Place::index);
+
+        static Place of(Fate fate) {
+            return new Place(fate.height(), fate.index());
+        }
+
+        boolean isBefore(Place other) {
+            return compareTo(other) < 0;
+        }
+
+        @Override
+        public int compareTo(Place other) {
+            return ORDER.compare(this, other);
+        }
+    }
+
+    /// A stretch of the feed whose credits are owed, and are not in the tray.
+    private record Gap(Place from, Place until) {}
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Tray tray;
+    private final Spool spool;
+    private final Lineage lineage;
+    private final SpareRoom room;
+    private final Predicate<FeedEntry> isTold;
+    private final NavigableSet<Place> heldCredits = new TreeSet<>();
+    private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
+    private Place firstOwed = new Place(1, 0);
+    private Place unread = new Place(1, 0);
+    private Spool.@Nullable Mark mark;
+    private CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
+    private int ticksToSave;
+    private int held;
+    private boolean isLastGapOpen;
+    private boolean isReading;
+
+    /// @param isTold whether an entry that has been read before is a credit to tell of
+    Outcomes(Gateway gateway, Loop loop, Tray tray, Spool spool, Predicate<FeedEntry> isTold, Budget.Share heap) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.tray = tray;
+        this.spool = spool;
+        this.isTold = isTold;
+        room = new SpareRoom(heap);
+        lineage = gateway.lineage();
+    }
+
+    /// @param height from which the feed is about to be read
+    void start(long height) {
+        unread = new Place(height, 0);
+        mark = spool.mark();
+        Spool.Mark owed = mark == null ? Spool.Mark.ALL_OWED : mark;
+        var replaced = new Place(lineage.firstReplacedSince(owed.restarts()), 0);
+        firstOwed = earlier(new Place(owed.height(), owed.index()), replaced);
+        if (firstOwed.isBefore(unread)) gaps.add(new Gap(firstOwed, unread));
+        refill();
+        loop.every(TICK, () -> {
+            refill();
+            if (--ticksToSave <= 0 && saving.isDone()) {
+                var _ = saveMark();
+            }
+        });
+    }
+
+    /// A page is about to be read. With a mark on disk, the next life need not ask the backup store for one.
+    void reading(long timeMs) {
+        if (mark != null) return;
+        var _ = saveMark();
+    }
+
+    void readThrough(long height) {
+        unread = new Place(height + 1, 0);
+    }
+
+    /// Of a credit in the page that is being read.
+    boolean isOwed(Fate credit) {
+        return !Place.of(credit).isBefore(firstOwed);
+    }
+
+    /// Whether the system has left so many rejections unacknowledged that it must be shown no new offer.
+    boolean isClogged() {
+        return held >= 2 * MOST_HELD || (room.isFull() && held - heldCredits.size() >= LEAST_REJECTIONS);
+    }
+
+    private boolean isFull() {
+        return held >= MOST_HELD || room.isFull();
+    }
+
+    /// @param wasShown whether the system has had its offer from this gateway. If not, a rejection is only a copy
+    void add(Delivery.Ended outcome, boolean wasShown) {
+        boolean isCredit = outcome.fate().isCredit();
+        if (isCredit && heldCredits.contains(Place.of(outcome.fate()))) return;
+        if (!isFull() || (wasShown && !isCredit)) {
+            hold(outcome);
+            isLastGapOpen &= !isCredit;
+        } else if (isCredit) {
+            Place place = Place.of(outcome.fate());
+            boolean joins = !gaps.isEmpty() && (isLastGapOpen || gaps.size() >= MOST_GAPS);
+            gaps.add(new Gap(joins ? gaps.removeLast().from : place, new Place(place.height, place.index + 1)));
+            isLastGapOpen = true;
+        }
+    }
+
+    public CompletableFuture<?> saveMark() {
+        Place lowest = unread.isBefore(firstOwed) ? firstOwed : unread;
+        if (!gaps.isEmpty()) lowest = earlier(lowest, gaps.getFirst().from);
+        if (!heldCredits.isEmpty()) lowest = earlier(lowest, heldCredits.first());
+        var next = new Spool.Mark(lowest.height, lowest.index, lineage.restarts());
+        if (!next.equals(mark) || !saving.getNow(true)) saving = spool.putMark(next);
+        mark = next;
+        ticksToSave = TICKS_OF_AN_IDLE_MARK;
+        return saving;
+    }
+
+    private void hold(Delivery.Ended outcome) {
+        if (!tray.add(outcome, () -> taken(outcome.fate()))) return;
+        held++;
+        room.charge(WEIGHT);
+        if (outcome.fate().isCredit()) heldCredits.add(Place.of(outcome.fate()));
+    }
+
+    private void taken(Fate fate) {
+        held--;
+        room.charge(-WEIGHT);
+        if (fate.isCredit() && heldCredits.remove(Place.of(fate))) ticksToSave = 0;
+        refill();
+    }
+
+    private void refill() {
+        if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || room.isFull()) return;
+        isReading = true;
+        var _ = gateway.post()
+                .feed(gaps.getFirst().from.height, Feed.PRESENT, Credits.PAGE_TIMEOUT)
+                .whenComplete((page, _) -> loop.post(() -> {
+                    isReading = false;
+                    if (page == null) return;
+                    retell(page.proven());
+                    refill();
+                }));
+    }
+
+    private void retell(ProvenPage page) {
+        Gap gap = gaps.removeFirst();
+        var rest = new Place(page.throughHeight() + 1, 0);
+        for (FeedEntry entry : page.entries(0)) {
+            var place = new Place(entry.height(), entry.index());
+            if (place.isBefore(gap.from)) continue;
+            if (isFull() || !place.isBefore(gap.until)) {
+                rest = place;
+                break;
+            }
+            if (isTold.test(entry)) hold(Delivery.Ended.of(Fate.ofCredit(entry, true)));
+        }
+        if (rest.isBefore(gap.until)) gaps.addFirst(rest.isBefore(gap.from) ? gap : new Gap(rest, gap.until));
+    }
+
+    private static Place earlier(Place one, Place other) {
+        return one.isBefore(other) ? one : other;
+    }
+}
