@@ -42,23 +42,18 @@ public record Originals(Gateway gateway, Loop loop, Credits credits) {
         CompletableFuture<List<Leg>> under(List<UUID> ids, boolean isTxId);
     }
 
-    /// The credits to this bank that it may mean, at the newest height. One that it would mean with its stamp in
-    /// another
-    /// zone is in doubt: it may have been returned by this very text, or be another day's payment.
-    CompletableFuture<List<Leg>> creditsOf(Original quoted, Duration timeout) {
-        CompletableFuture<List<Leg>> found = creditsNamedBy(quoted, timeout);
-        for (Original moved : quoted.inOtherZones()) {
-            found = found.thenCompose(legs -> legs.isEmpty()
-                    ? creditsNamedBy(moved, timeout)
-                            .thenApply(others -> others.stream()
-                                    .map(leg -> leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS))
-                                    .toList())
-                    : completedFuture(legs));
-        }
-        return found;
+    /// The credits to this bank that it would mean with its stamp in another zone. They are in doubt: each may have
+    /// been returned by this very text, or be another day's payment.
+    CompletableFuture<List<Leg>> creditsInOtherZones(Original quoted, Duration timeout) {
+        CompletableFuture<Stream<Leg>> found = completedFuture(Stream.of());
+        for (Original moved : quoted.inOtherZones())
+            found = found.thenCombine(creditsOf(moved, timeout), (some, more) -> Stream.concat(some, more.stream()));
+        return found.thenApply(all ->
+                all.map(leg -> leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS)).toList());
     }
 
-    private CompletableFuture<List<Leg>> creditsNamedBy(Original quoted, Duration timeout) {
+    /// The credits to this bank that it may mean, at the newest height.
+    CompletableFuture<List<Leg>> creditsOf(Original quoted, Duration timeout) {
         return legsOf(
                 quoted,
                 (ids, isTxId) -> inFeed(ids, isTxId, timeout)

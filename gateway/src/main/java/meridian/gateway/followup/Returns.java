@@ -15,6 +15,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
@@ -113,6 +114,9 @@ public final class Returns {
         /// Then it cannot pay again, so a resend need not read the claims.
         private boolean isUsed;
 
+        /// Its ids as a return of the payments that it would mean in other zones.
+        private List<UUID> ofOtherDays = List.of();
+
         One(Request request, Return sent, byte[] cutting) {
             this.request = request;
             this.sent = sent;
@@ -123,6 +127,12 @@ public final class Returns {
         CompletableFuture<Settlement> settle() {
             return originals
                     .creditsOf(sent.original(), timeLeft())
+                    .thenCombine(originals.creditsInOtherZones(sent.original(), timeLeft()), (own, others) -> {
+                        ofOtherDays = others.stream()
+                                .map(each -> sent.of(each.id()).id())
+                                .toList();
+                        return own.isEmpty() ? others : own;
+                    })
                     .thenComposeAsync(this::lookUpOffers, request.settler.executor())
                     .thenComposeAsync(this::identify, request.settler.executor())
                     .thenComposeAsync(this::obstacle, request.settler.executor())
@@ -132,7 +142,12 @@ public final class Returns {
 
         private CompletableFuture<Settlement> settle(Optional<Obstacle> obstacle) {
             String bank = gateway.roster().nameOfBank(gateway.bank());
-            Instruction instruction = sent.instruction(bank, credit, amount, obstacle.orElse(null));
+            List<UUID> others = Stream.concat(
+                            ofOtherDays.stream(),
+                            sent.idsInOtherZones(gateway.genesis().roster()))
+                    .distinct()
+                    .toList();
+            Instruction instruction = sent.instruction(bank, credit, amount, others, obstacle.orElse(null));
             var unasked = new Asking.Nobody((transfer, seal) -> courier.before(transfer, seal, original, cutting));
             return request.settler
                     .askAndSettle(List.of(instruction), unasked, request.await, timeLeft(), new CompletableFuture<>())
@@ -215,12 +230,20 @@ public final class Returns {
             if (why != null) return completedFuture(Optional.of(why));
             if (fitting.size() > 1) return completedFuture(Optional.of(Obstacle.AMBIGUOUS_ORIGINAL));
             if (fitting.size() == 1)
-                return isUsed ? completedFuture(Optional.empty()) : claimUnlessInDoubt(fitting.getFirst());
+                return isUsed ? completedFuture(Optional.empty()) : claimUnlessMoved(fitting.getFirst());
             // It is rejected only if no credit leaves a doubt.
             return completedFuture(credits.stream()
                     .map(each -> requireNonNull(obstacleTo(each)))
                     .min(Comparator.comparing(Obstacle::canReject).thenComparing(Obstacle.NOT_THE_PAYING_BANK::equals))
                     .or(() -> Optional.of(Obstacle.NOT_CREDITED)));
+        }
+
+        private CompletableFuture<Optional<Obstacle>> claimUnlessMoved(Leg paid) {
+            return request.settler
+                    .firstStored(ofOtherDays, timeLeft())
+                    .thenCompose(used -> used.isPresent()
+                            ? completedFuture(Optional.of(Obstacle.CONFLICTING_IDENTIFIERS))
+                            : claimUnlessInDoubt(paid));
         }
 
         private CompletableFuture<Optional<Obstacle>> claimUnlessInDoubt(Leg paid) {

@@ -113,7 +113,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     /// Those that paying it uses beside its id.
-    List<UUID> idsLeftBy(Instruction sent) {
+    public List<UUID> idsLeftBy(Instruction sent) {
         return new Kinship(sent, payers).idsLeft();
     }
 
@@ -123,7 +123,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     /// Under which [EarlierPayments] may have it.
-    List<UUID> earlierKeysOf(Instruction sent) {
+    public List<UUID> earlierKeysOf(Instruction sent) {
         return new Kinship(sent, payers).inFeed().stream().map(Kin::id).toList();
     }
 
@@ -142,7 +142,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     }
 
     /// Whether it matters that this bank has won the debtor's agent.
-    boolean restsOnClaim(Identity identity) {
+    public boolean restsOnClaim(Identity identity) {
         CutOver cutOver = payers.view().cutOver();
         return payers.isUpgraded()
                 && payers.neededClaim(identity.debtorAgent())

@@ -174,8 +174,9 @@ final class Kinship {
 
     /// Where the bank's index of ids may have it. Its own id may be among them.
     List<Kin> inIndex() {
-        if (identity.identifiers().isEmpty()) return List.of();
-        List<Kin> all = byName();
+        List<Kin> all = identity.identifiers().isEmpty() ? new ArrayList<>() : byName();
+        for (UUID id : sent.variants().idsInOtherZones()) all.add(new Kin(id, false));
+        if (identity.identifiers().isEmpty()) return all;
         if (!payers.hasHadShortSeals()) return all;
         if (identity.isReturn()) all.add(new Kin(Ids.ofReturn(identity.endToEndId(), "", identity.messageId()), false));
         else addLesserIds(all);

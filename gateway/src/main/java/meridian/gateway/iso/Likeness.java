@@ -66,7 +66,7 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
             boolean isSame = dates.contents()
                     .anyMatch(content -> requireNonNull(keys.sealWith(keyId.getAsInt(), content))
                             .matches(reference));
-            found = isSame ? Finding.SAME : Finding.ANOTHER;
+            if (isSame) found = Finding.SAME;
         }
         return switch (found) {
             case SAME -> replayed(stored.outcome().reason(), "");

@@ -20,11 +20,13 @@ public record Meaning(long outline, long times) {
     /// @param hasSpellings whether any value can be spelled otherwise
     record Part(Hash outline, Hash times, boolean hasSpellings) {}
 
-    /// Of a transaction. Empty if its content is all that it can have been.
-    static List<Meaning> of(Part header, Part body, Identity identity) {
-        if (!identity.date().isEmpty()) return List.of(of(header, body, identity, identity.dayOfNames()));
-        if (identity.hasUetr())
-            return header.hasSpellings || body.hasSpellings ? List.of(of(header, body, identity, "")) : List.of();
+    /// Of a transaction. Each has one, since any may gain or lose an empty element.
+    ///
+    /// @param headersDate holds also for a transaction whose own date is an empty element
+    static List<Meaning> allOf(Part header, Part body, Identity identity, String headersDate) {
+        String date = identity.date().isEmpty() ? headersDate : identity.date();
+        if (!date.isEmpty() || identity.hasUetr())
+            return List.of(of(header, body, identity, MessageReader.dayOf(Content.normalised(date))));
         // A copy that is stamped anew keeps the day, and one whose stamp is moved to another zone keeps the instant.
         Spelling stamp = Spelling.ofTime(Content.normalised(identity.created()));
         return List.of(

@@ -21,7 +21,7 @@ final class MeaningCheck {
         SAME,
         /// A library may have dropped their zones or fractions, or guessed them.
         SAME_BUT_FOR_TIMES,
-        /// The seal has no check.
+        /// The seal has no check, and its hash cannot show which empty elements its text had.
         NOTHING,
         ANOTHER
     }

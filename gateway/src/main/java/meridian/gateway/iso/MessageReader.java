@@ -185,7 +185,7 @@ final class MessageReader {
         ZonedDates dates = body.hasSpellings() || sharedMeaning.hasSpellings() ? null : zonedDatesOf(identity);
         Content.Hashes present = finishContent(identity);
         Content.Hashes former = formerContents.getLast();
-        List<Meaning> meanings = Meaning.of(sharedMeaning, body, identity);
+        List<Meaning> meanings = Meaning.allOf(sharedMeaning, body, identity, text(Field.GROUP_DATE));
         // Its like earlier in the message is no original of it.
         if (!meanings.isEmpty() && !outlines.add(meanings.getFirst().outline())) meanings = List.of();
         transactions.add(new Transaction(

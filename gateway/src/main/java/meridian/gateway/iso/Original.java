@@ -1,5 +1,7 @@
 package meridian.gateway.iso;
 
+import static java.time.temporal.ChronoUnit.DAYS;
+
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param type such as `pacs.008.001.08`
 /// @param date its settlement date, or else when it was made
-/// @param isDatedByStamp whether that is the day of a time, which another zone can change
+/// @param stamp the time whose day that is, which another zone can change; or empty
 /// @param place its `OrgnlClrSysRef`
 public record Original(
         String messageId,
@@ -27,7 +29,7 @@ public record Original(
         References references,
         Agent debtorAgent,
         String date,
-        boolean isDatedByStamp,
+        String stamp,
         String place,
         Particulars particulars) {
     private static final Pattern PLACE = Pattern.compile("([1-9][0-9]{0,17})/([0-9]{1,9})");
@@ -58,7 +60,7 @@ public record Original(
                         .or(() -> RouteTerms.agentAt(transaction, "RtrChain", "CdtrAgt"))
                         .orElse(debtorAgent),
                 MessageReader.dayOf(date),
-                date.contains("T"),
+                date.contains("T") ? date : "",
                 transaction.id("OrgnlClrSysRef"),
                 Particulars.in(transaction));
     }
@@ -153,14 +155,17 @@ public record Original(
     /// The same on the days that its stamp has in other zones. Empty unless only that stamp and a `TxId` name it.
     public List<Original> inOtherZones() {
         LocalDate day = Identity.parsed(date);
-        if (!isDatedByStamp
+        if (stamp.isEmpty()
                 || !hasTxId()
                 || id() != null
                 || placeInLedger().isPresent()
                 || !day.toString().equals(date)) return List.of();
-        return Stream.of(day.minusDays(1), day.plusDays(1))
+        return Stream.of(-1, 1, -2, 2)
+                .map(day::plusDays)
+                .filter(other -> Math.abs(DAYS.between(day, other)) == 1
+                        || Stamp.of(stamp, null).mayBeOn(other))
                 .map(other -> new Original(
-                        messageId, type, references, debtorAgent, other.toString(), false, place, particulars))
+                        messageId, type, references, debtorAgent, other.toString(), "", place, particulars))
                 .toList();
     }
 
@@ -172,7 +177,7 @@ public record Original(
                 new References("", "", "", Objects.toString(id, "")),
                 debtorAgent,
                 "",
-                false,
+                "",
                 otherPlace,
                 particulars);
     }

@@ -52,7 +52,7 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
 
     /// Negative if there is none. An `InstgAgt` that names no bank is not passed over, since its first entry could
     /// then take the transaction from the bank that has paid it.
-    int bankOf(Identity identity) {
+    public int bankOf(Identity identity) {
         return bankOf(identity.payerAgent(), identity.day());
     }
 
@@ -81,7 +81,7 @@ public record Payers(Genesis genesis, Roster roster, AgentView view) {
         return all.size() > most ? null : all;
     }
 
-    boolean isDue(Identity identity) {
+    public boolean isDue(Identity identity) {
         return !identity.day().isAfter(view.lastDay());
     }
 

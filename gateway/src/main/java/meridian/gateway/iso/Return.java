@@ -91,6 +91,11 @@ public record Return(
         return new Return(own, message, transaction, name, original, parties, contentByUetr);
     }
 
+    /// The ids that its text gives if its payment's stamp is written in another zone.
+    public Stream<UUID> idsInOtherZones(Roster founders) {
+        return original.inOtherZones().stream().map(moved -> moved.idOfReturn(name, message.id(), founders));
+    }
+
     /// Whether its text alone gives its id. Otherwise that may come from the payment that it finds.
     public boolean showsItsId() {
         return original.id() != null;
@@ -183,14 +188,16 @@ public record Return(
     /// another bank could be its payer.
     ///
     /// @param credit null only with an obstacle
-    public Instruction instruction(String bank, @Nullable Credit credit, long amount, @Nullable Obstacle obstacle) {
+    /// @param inOtherZones see [Variants]
+    public Instruction instruction(
+            String bank, @Nullable Credit credit, long amount, List<UUID> inOtherZones, @Nullable Obstacle obstacle) {
         var own = new Agent("", AgentKey.NAMED + bank, "");
         return new Instruction(
                 Identity.ofReturn(id, credit == null ? null : credit.id, name, message.id(), own),
                 Instruction.Twins.NONE,
                 transaction.content(),
                 contentByUetr,
-                transaction.variants(),
+                transaction.variants().inOtherZones(inOtherZones),
                 credit == null ? null : credit.to,
                 credit == null ? null : credit.from,
                 amount,

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import meridian.protocol.crypto.Hash;
 
 /// Every content that a transaction can have had, if its settlement date is all of it that has other spellings. By them
-/// it can be compared with a seal that has no [MeaningCheck].
+/// it can be recognised in a seal that has no [MeaningCheck].
 ///
 /// @param beforeDate its content up to the note of its date
 /// @param lastNotes those that may follow that note, in its present and its former content

@@ -277,6 +277,19 @@ class DeciderTest {
         assertEquals("RJCT cancelled", said(flawed));
     }
 
+    /// A hash cannot show which empty elements the text had that was paid.
+    @ParameterizedTest
+    @ValueSource(strings = {"", "2027-01-08"})
+    void aSealWithNoCheckOfItsMeaningRejectsNoResendWithItsAmountAndAccounts(String date) {
+        cutOver = CutOver.NONE;
+        for (String empty : List.of("", "<InstrId/>")) {
+            payWithNoName(read(empty + UETR, "founder", "", date));
+            Instruction resend = read((empty.isEmpty() ? "<InstrId/>" : "") + UETR, "founder", "", date);
+            assertEquals("PDNG content_not_compared, but this id has already applied", said(resend));
+            assertEquals("RJCT id_reused", said(resend.with(FROM, new AccountId(1, 2), null)));
+        }
+    }
+
     /// Were these to change, a resend would be paid again. They were worked out from `docs/formats/gateway.md`.
     @Test
     void theIdsAreFixed() {

@@ -3,14 +3,20 @@ package meridian.testkit.http;
 import static meridian.testkit.iso.IsoDocuments.pacs008;
 import static meridian.testkit.iso.IsoDocuments.transaction;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.UUID;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// What a system on the way has rewritten is neither paid again nor called rejected.
 class RewrittenResendsApiTest extends FollowUpsOverHttp {
@@ -44,30 +50,71 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
                 + tag("OrgnlTxRef", agent("DbtrAgt", "B03"));
         String sent = pacs004("M", part("R", quote, "0.5"));
         assertEquals("ACSC", send("B02", sent));
-        for (String moved : List.of("2027-01-04T23:00:00-12:00", "2027-01-06T01:00:00+14:00"))
-            assertEquals("PDNG conflicting_identifiers", send("B02", sent.replace(stamp, moved)), moved);
+        for (String moved : List.of("2027-01-04T23:00:00-12:00", "2027-01-06T01:00:00+14:00")) {
+            assertEquals("ACSC", send("B02", sent.replace(stamp, moved)), moved);
+            String another = sent.replace(stamp, moved).replace(">R<", ">S<");
+            assertEquals("PDNG conflicting_identifiers", send("B02", another), moved);
+        }
         assertEquals("RJCT NOOR", send("B02", sent.replace(stamp, "2027-01-07T11:00:00Z")));
         assertEquals("ACSC", send("B02", sent));
     }
 
-    @Test
-    @KnownBug("one return has paid twice")
-    void norDoesItReturnThatDaysPaymentWithTheSameTxId() throws Exception {
-        for (String day : List.of("2027-01-05", "2027-01-06")) {
-            String payment = withoutUetr(withBothNames(UUID.randomUUID(), "DAILY", 8, "1"));
-            assertEquals("ACSC", sendUnasked("B03", payment.replace(">2027-01-05<", ">" + day + "<")));
-        }
-        String stamp = "2027-01-05T11:00:00Z";
-        String quote = tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlCreDtTm", stamp))
-                + tag("OrgnlTxId", "DAILY")
-                + tag("OrgnlTxRef", agent("DbtrAgt", "B03"));
-        String sent = pacs004("DAILY", part("R", quote, "0.5"));
+    /// Each stamp is one instant, and each of its days has a payment with that `TxId`.
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+        2027-01-04T23:00:00-12:00, 2027-01-06T01:00:00+14:00, true
+        2027-01-06T01:00:00+14:00, 2027-01-04T23:00:00-12:00, false
+        2027-01-05T11:00:00Z,      2027-01-06T01:00:00+14:00, false
+        2027-01-05T11:00:00Z,      2027-01-04T23:00:00-12:00, true
+        """)
+    void norDoesItReturnThatDaysPaymentWithTheSameTxId(String stamp, String moved, boolean hasUetr) throws Exception {
+        String name = payDaily(hasUetr);
+        String sent = stampedReturn(name, stamp);
         assertEquals("ACSC", send("B02", sent));
         String before = balance("B03-8");
 
-        var _ = send("B02", sent.replace(stamp, "2027-01-06T01:00:00+14:00"));
-        String after = balance("B03-8");
-        ExpectedFailure.promise(() -> assertEquals(before, after, "one return has paid twice"));
+        assertEquals("ACSC", send("B02", sent.replace(stamp, moved)));
+        String withNoZone = send("B02", sent.replace(stamp, moved.substring(0, moved.length() - 6)));
+        assertTrue(withNoZone.startsWith("PDNG"), withNoZone);
+        assertEquals(before, balance("B03-8"), "one return has paid twice");
+
+        String dated = tag("OrgnlIntrBkSttlmDt", moved.substring(0, 10)) + "<OrgnlTxId>";
+        String whole = sent.replace("<OrgnlTxId>", dated).replace(">0.5<", ">1<");
+        assertEquals("ACSC", send("B02", whole), "the other day's payment has no claim on it");
+    }
+
+    @Test
+    void norIfBothTextsAreSentAtOnce() throws Exception {
+        for (int round = 0; round < 8; round++) {
+            String name = payDaily(round % 2 == 0);
+            var before = new BigDecimal(balance("B03-8"));
+            List<Callable<String>> both = Stream.of("2027-01-05T11:00:00Z", "2027-01-06T01:00:00+14:00")
+                    .<Callable<String>>map(stamp -> () -> send("B02", stampedReturn(name, stamp)))
+                    .toList();
+            try (var threads = Executors.newFixedThreadPool(2)) {
+                for (Future<String> said : threads.invokeAll(both))
+                    assertFalse(said.get().startsWith("RJCT"), said.get());
+            }
+            for (Callable<String> again : both) assertEquals("ACSC", again.call());
+            assertEquals(0, before.add(new BigDecimal("0.5")).compareTo(new BigDecimal(balance("B03-8"))));
+        }
+    }
+
+    /// Gives the `TxId`.
+    private String payDaily(boolean hasUetr) throws Exception {
+        String name = UUID.randomUUID().toString().substring(0, 18);
+        for (String day : List.of("2027-01-04", "2027-01-05", "2027-01-06")) {
+            String payment = withBothNames(UUID.randomUUID(), name, 8, "1").replace(">2027-01-05<", ">" + day + "<");
+            assertEquals("ACSC", sendUnasked("B03", hasUetr ? payment : withoutUetr(payment)));
+        }
+        return name;
+    }
+
+    private static String stampedReturn(String name, String stamp) {
+        String quote = tag("OrgnlGrpInf", tag("OrgnlMsgId", "M") + tag("OrgnlCreDtTm", stamp))
+                + tag("OrgnlTxId", name)
+                + tag("OrgnlTxRef", agent("DbtrAgt", "B03"));
+        return pacs004(name, part("R", quote, "0.5"));
     }
 
     @Test
@@ -82,12 +129,18 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
     }
 
     @Test
-    @KnownBug("a paid payment is called rejected")
-    void norIsOneWhoseSealHasNoCheckOfItsMeaning() throws Exception {
+    void norIsOneWithNoDate() throws Exception {
         String sent = pacs008("M", transaction(UUID.randomUUID(), "B01-3", "B02-3", "1"));
         assertEquals("ACSC", sendUnasked("B01", sent));
+        assertEquals("ACSC", sendUnasked("B01", sent.replace("<ChrgBr>", "<SttlmTmIndctn/><ChrgBr>")));
+        assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
+    }
 
-        String again = sendUnasked("B01", sent.replace("<ChrgBr>", "<SttlmTmIndctn/><ChrgBr>"));
-        ExpectedFailure.promise(() -> assertNotEquals("RJCT AM05", again, "a paid payment is called rejected"));
+    @Test
+    void norIsOneWhoseEmptyDateHidesThatOfItsHeader() throws Exception {
+        String sent = pacs008("M", transaction(UUID.randomUUID(), "B01-3", "B02-3", "1"))
+                .replace("</GrpHdr>", tag("IntrBkSttlmDt", DAY) + "</GrpHdr>");
+        assertEquals("ACSC", sendUnasked("B01", sent));
+        assertEquals("ACSC", sendUnasked("B01", sent.replace("<ChrgBr>", "<IntrBkSttlmDt/><ChrgBr>")));
     }
 }

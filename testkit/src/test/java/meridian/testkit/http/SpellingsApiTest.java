@@ -114,7 +114,9 @@ class SpellingsApiTest extends FollowUpsOverHttp {
         String sent = withTime("2026-01-05+05:45").replace("AccptncDtTm", "IntrBkSttlmDt");
         payUnasked(sent);
         assertEquals("ACSC", sendUnasked("B01", sent.replace("+05:45", "")));
-        assertEquals("RJCT AM05", sendUnasked("B01", sent.replace("SLEV", "SHAR")));
+        assertEquals(
+                showsSameness() ? "RJCT AM05" : "PDNG content_not_compared, but this id has already applied",
+                sendUnasked("B01", sent.replace("SLEV", "SHAR")));
     }
 
     private void payUnasked(String xml) throws Exception {
