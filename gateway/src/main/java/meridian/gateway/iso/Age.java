@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.CutOver;
 import org.jspecify.annotations.Nullable;
 
 /// What a transaction shows of when it may first have been sent.
@@ -23,8 +24,10 @@ record Age(long earliestMs, long latestMs, LocalDate day, boolean isFlagged) {
         return new Age(stamp.earliestMs(), stamp.latestMs(), identity.day(), identity.isFlagged());
     }
 
-    boolean hasStamp() {
-        return latestMs != Long.MAX_VALUE;
+    /// Whether a release up to 3.0.0 may have had it.
+    static boolean mayPredateCutOver(Identity identity, Payers payers, @Nullable ZoneId zone) {
+        CutOver cutOver = payers.view().cutOver();
+        return cutOver == null || (!cutOver.isNone() && of(identity, zone).mayBeOlderThan(cutOver.timeMillis()));
     }
 
     /// Unless it shows that it is newer.

@@ -87,7 +87,7 @@ public record Agent(String bic, String system, String memberId, String otherSche
     }
 
     /// What a member id has behind [#NAMED]. Null unless a bank could ever have that name.
-    static @Nullable String bankNamedBy(String id) {
+    public static @Nullable String bankNamedBy(String id) {
         if (!id.startsWith(NAMED)) return null;
         String name = id.substring(NAMED.length());
         return Names.isBank(name) ? name : null;
@@ -95,23 +95,31 @@ public record Agent(String bic, String system, String memberId, String otherSche
 
     /// The name of the bank that it stands for by its own spelling and the genesis: a founder's name, any bank's
     /// behind [#NAMED], or a founder's BIC. Null if it has none of these.
-    @Nullable
-    String bankFixedBy(Roster genesis) {
-        for (String id : List.of(memberId, otherId)) {
-            String named = bankNamedBy(id);
-            if (named != null) return named;
-            if (genesis.bankNamed(id) != null) return id;
+    public @Nullable String bankFixedBy(Roster genesis) {
+        String bank = bankWithId(memberId, genesis);
+        if (bank == null) bank = bankWithId(otherId, genesis);
+        return bank != null ? bank : founderWithBic(bic, genesis);
+    }
+
+    /// The same by a member id alone.
+    static @Nullable String bankWithId(String id, Roster genesis) {
+        String named = bankNamedBy(id);
+        return named == null && genesis.bankNamed(id) != null ? id : named;
+    }
+
+    /// And by a BIC alone.
+    static @Nullable String founderWithBic(String bic, Roster genesis) {
+        if (bic.length() != Identifiers.FULL_BIC_LENGTH) return null;
+        for (Bank bank : genesis.banks()) {
+            String its = bank.bic();
+            if (its != null && bic.startsWith(its) && Names.isSameBic(its, bic)) return bank.name();
         }
-        return genesis.banks().stream()
-                .filter(bank -> Names.isSameBic(bank.bic(), bic) && bic.length() == Identifiers.FULL_BIC_LENGTH)
-                .map(Bank::name)
-                .findFirst()
-                .orElse(null);
+        return null;
     }
 
     /// Whether nothing but a BIC of several banks would fix its bank. Earlier releases admitted such banks, and paid at
     /// whichever the member id gave.
-    boolean restsOnSharedBic(Roster genesis, Roster now) {
+    public boolean restsOnSharedBic(Roster genesis, Roster now) {
         return now.banks().stream()
                                 .filter(bank -> Names.isSameBic(bank.bic(), bic))
                                 .count()

@@ -27,14 +27,14 @@ public record ByBank(
     /// empty if the stamp is no time, since the message may then be of any age.
     OptionalLong startOf(Identity identity, long nowMs) {
         if (identity.created().isEmpty()) return OptionalLong.of(nowMs);
-        Age age = Age.of(identity, zone);
-        return age.hasStamp() ? OptionalLong.of(startOf(age, nowMs)) : OptionalLong.empty();
+        Stamp stamp = Stamp.of(identity.created(), zone);
+        return stamp.isKnown() ? OptionalLong.of(startOf(stamp, nowMs)) : OptionalLong.empty();
     }
 
-    private static long startOf(Age age, long nowMs) {
-        if (age.earliestMs() > nowMs + SKEW_MS) return nowMs;
-        if (age.earliestMs() == age.latestMs()) return Math.max(0, age.latestMs());
-        long aheadMs = Math.floorMod(age.earliestMs() - nowMs + SKEW_MS, QUARTER_MS) - SKEW_MS;
-        return aheadMs <= SKEW_MS && nowMs + aheadMs <= age.latestMs() ? nowMs + aheadMs : nowMs;
+    private static long startOf(Stamp stamp, long nowMs) {
+        if (stamp.earliestMs() > nowMs + SKEW_MS) return nowMs;
+        if (stamp.earliestMs() == stamp.latestMs()) return Math.max(0, stamp.latestMs());
+        long aheadMs = Math.floorMod(stamp.earliestMs() - nowMs + SKEW_MS, QUARTER_MS) - SKEW_MS;
+        return aheadMs <= SKEW_MS && nowMs + aheadMs <= stamp.latestMs() ? nowMs + aheadMs : nowMs;
     }
 }

@@ -240,7 +240,11 @@ public final class Content {
     }
 
     static String evenlySpaced(String text) {
-        return SPACES.matcher(text).replaceAll(" ").strip();
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) <= ' ')
+                return SPACES.matcher(text).replaceAll(" ").strip();
+        }
+        return text.strip();
     }
 
     private static void requireShortRunsOfMarks(String text) {

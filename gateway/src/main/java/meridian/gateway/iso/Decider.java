@@ -14,8 +14,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Status;
-import meridian.gateway.iso.Kinship.Kin;
-import meridian.protocol.agent.CutOver;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.SealNames;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Decides whether a bank pays a transaction, rejects it, repeats an answer or waits. It asks nobody and changes
 /// nothing. `docs/resends.md` has the rules, and `model/identity.py` checks them.
-public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
+public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierReleases earlier) {
     private static final int ANOTHERS = 3;
 
     /// Which transactions with an obstacle are rejected. The rest are answered `invalid`, and keep their ids.
@@ -47,6 +45,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         public static final Past ASSUMED = new Past(_ -> true, null);
     }
 
+    public Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
+        this(payers, bank, rejecting, new Legacy(payers, bank, past.hasWon, past.zone));
+    }
+
     /// For a transaction none of whose [#idsOf] is used.
     public Decision decide(Instruction sent) {
         return decide(sent, ownId(sent.identity()));
@@ -56,16 +58,18 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     public Decision decide(Instruction sent, Map<UUID, Stored> stored, SaltKeys keys) {
         Identity identity = sent.identity();
         UUID own = followed(ownId(identity), stored);
-        List<Stored> underOwnIds = ownIdsOf(sent)
+        List<UUID> ownIds = ownIdsOf(sent);
+        List<Stored> underOwnIds = ownIds.stream()
                 .map(id -> stored.get(followed(id, stored)))
                 .filter(Objects::nonNull)
                 .toList();
         var answers = new ArrayList<Settlement>();
-        for (Stored each : underOwnIds) answers.add(answerFrom(each, sent, Likeness.judge(sent, each, keys)));
+        for (Stored each : underOwnIds) answers.add(answerFrom(each, sent, Likeness.judge(sent, each, keys, earlier)));
         var kinship = new Kinship(sent, payers);
         Stored similar = null;
         var weighed = new HashSet<>(underOwnIds.stream().map(Stored::id).toList());
-        for (Kin kin : Stream.concat(kinship.inIndex().stream(), kinship.inFeed().stream())
+        for (Kin kin : Stream.of(kinship.inIndex(), earlier.kinInIndex(sent), earlier.kinInFeed(sent))
+                .flatMap(List::stream)
                 .sorted(Comparator.comparing(each -> !each.isSure()))
                 .toList()) {
             UUID holder = followed(kin.id(), stored);
@@ -76,7 +80,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
                 boolean mayHideOne = !kin.needsItsDebtor()
                         && !holder.equals(kin.id())
                         && SealNames.isOfAName(kin.id())
-                        && ownIdsOf(sent).noneMatch(holder::equals);
+                        && !ownIds.contains(holder);
                 if (mayHideOne) answers.add(held(own, sent));
                 continue;
             }
@@ -84,9 +88,9 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
             if (paid.timeMs() < kin.sinceMs() || !weighed.add(paid.id())) continue;
             answers.add(besideKin(
                     own,
-                    kin.isSure() && !isOld(paid) && hasItsDebtor(paid, sent),
+                    kin.isSure() && !earlier.isOld(paid) && hasItsDebtor(paid, sent),
                     sent,
-                    Likeness.judge(sent, paid, keys)));
+                    Likeness.judge(sent, paid, keys, earlier)));
             if (similar == null) similar = paid;
         }
         if (answers.isEmpty()) return decide(sent, own);
@@ -105,11 +109,17 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     /// Its own first, and then every other under which this bank may have settled it.
     public List<UUID> idsOf(Instruction sent) {
-        return Stream.concat(
-                        ownIdsOf(sent),
-                        new Kinship(sent, payers).inIndex().stream().map(Kin::id))
-                .distinct()
-                .toList();
+        List<UUID> all = ownIdsOf(sent);
+        addIds(all, new Kinship(sent, payers).inIndex());
+        addIds(all, earlier.kinInIndex(sent));
+        return all;
+    }
+
+    /// Names never repeat, and are too many to compare.
+    private static void addIds(List<UUID> all, List<Kin> kin) {
+        for (Kin each : kin) {
+            if (SealNames.isOfAName(each.id()) || !all.contains(each.id())) all.add(each.id());
+        }
     }
 
     /// Those that paying it uses beside its id.
@@ -119,22 +129,25 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     /// What goes to the ledger once for its whole crowd: see [Crowds].
     public Optional<Operation> claimOfCrowd(Instruction sent) {
-        return new Kinship(sent, payers).claimOfItsCrowd();
+        return sent.twins().crowd() == Crowds.NONE ? Optional.empty() : new Kinship(sent, payers).claimOfItsCrowd();
     }
 
-    /// Under which [EarlierPayments] may have it.
+    /// Under which the bank's feed may have what an earlier release paid.
     public List<UUID> earlierKeysOf(Instruction sent) {
-        return new Kinship(sent, payers).inFeed().stream().map(Kin::id).toList();
+        List<Kin> kin = earlier.kinInFeed(sent);
+        return kin.isEmpty() ? List.of() : kin.stream().map(Kin::id).toList();
     }
 
     /// Under which any release has settled this very text.
-    private Stream<UUID> ownIdsOf(Instruction sent) {
-        Identity identity = sent.identity();
-        Stream<UUID> ids = payers.isUpgraded()
-                ? Stream.of(ownId(identity), identity.formerId(), identity.tidyId())
-                        .distinct()
-                : Stream.of(ownId(identity));
-        return Stream.concat(Stream.ofNullable(announcementId(sent)), ids);
+    private List<UUID> ownIdsOf(Instruction sent) {
+        var all = new ArrayList<UUID>();
+        UUID aside = announcementId(sent);
+        if (aside != null) all.add(aside);
+        all.add(ownId(sent.identity()));
+        for (UUID former : earlier.formerIdsOf(sent.identity())) {
+            if (!all.contains(former)) all.add(former);
+        }
+        return all;
     }
 
     private @Nullable UUID announcementId(Instruction sent) {
@@ -143,10 +156,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     /// Whether it matters that this bank has won the debtor's agent.
     public boolean restsOnClaim(Identity identity) {
-        CutOver cutOver = payers.view().cutOver();
-        return payers.isUpgraded()
-                && payers.neededClaim(identity.debtorAgent())
-                && (cutOver == null || ageOf(identity).mayBeOlderThan(cutOver.timeMillis()));
+        return earlier.restsOnClaim(identity);
     }
 
     private Decision decide(Instruction sent, UUID id) {
@@ -165,7 +175,7 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     private @Nullable Obstacle whyOnlyLooks(Instruction sent) {
         Obstacle why = whyNotPayer(sent.identity());
         if (why != null) return sent.obstacle() != null && sent.obstacle().isAboutPayer() ? sent.obstacle() : why;
-        return isHeld(sent.identity()) ? Obstacle.BEFORE_CUT_OVER : null;
+        return earlier.mayHavePaidUnseen(sent.identity()) ? Obstacle.BEFORE_CUT_OVER : null;
     }
 
     private @Nullable Obstacle whyNotPayer(Identity identity) {
@@ -174,40 +184,16 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
         return payers.isDue(identity) ? null : Obstacle.NOT_YET_DUE;
     }
 
-    /// Whether release 3.0.0 paid for this spelling of the debtor's agent here, and nowhere else.
-    private boolean wasPayer(Identity identity) {
-        Agent agent = identity.debtorAgent();
-        return payers.neededClaim(agent) ? past.hasWon.test(agent) : payers.bankFixedBy(agent) == bank;
-    }
-
-    private boolean isHeld(Identity identity) {
-        CutOver cutOver = payers.view().cutOver();
-        // Only a rehearsal can lack it, since nothing is settled with no proof of the switch.
-        if (cutOver == null || cutOver.isNone()) return false;
-        boolean keepsIdAndBank = identity.hasUetr() && wasPayer(identity);
-        if (keepsIdAndBank && payers.isFounder(identity.debtorAgent())) return false;
-        Age age = ageOf(identity);
-        return keepsIdAndBank ? age.mayBeStampedBy(cutOver.timeMillis()) : age.mayBeOlderThan(cutOver.timeMillis());
-    }
-
     /// No bank calls a transaction rejected that another bank, or another of its own ids, may have paid.
     private Settlement answerFrom(Stored stored, Instruction sent, Settlement judged) {
         if (!Verdict.of(judged.answer()).isRejection()) return judged;
         Identity identity = sent.identity();
-        boolean isOld = isOld(stored);
-        boolean isPayer = whyNotPayer(identity) == null;
-        if (!judged.salt().isEmpty() && (!isOld || isPayer || wasPayer(identity))) return judged;
-        boolean wasAlone = wasPayer(identity)
-                && (!payers.genesis().admitsEarlierReleases() || payers.isFounder(identity.debtorAgent()));
-        if (isOld && isPayer && wasAlone && stored.id().equals(identity.formerId())) return judged;
+        boolean isSealed = !judged.salt().isEmpty();
+        if (earlier.isOld(stored)
+                ? earlier.upholds(stored, identity, isSealed, whyNotPayer(identity) == null)
+                : isSealed) return judged;
         Obstacle why = whyOnlyLooks(sent);
         return why == null ? judged : Settlement.uncertified(stored.id(), Status.INVALID, why.label());
-    }
-
-    /// Before the cut-over a seal covered the `MsgId`, so it may be of this very content and yet not match.
-    private boolean isOld(Stored stored) {
-        CutOver cutOver = payers.view().cutOver();
-        return cutOver == null || stored.outcome().height() <= cutOver.height();
     }
 
     /// What its kin has paid is this very transaction only if the seal shows it. Otherwise the answer speaks of its own
@@ -230,8 +216,10 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
 
     /// A payment comes first, then its own rejection, then a doubt, and last what is another's. If an earlier release
     /// paid it under two ids, it hears of the one that it had then.
-    private static int rank(Settlement settlement, Identity identity) {
-        if (settlement.answer().isApplied()) return settlement.id().equals(identity.formerId()) ? -1 : 0;
+    private int rank(Settlement settlement, Identity identity) {
+        List<UUID> former = earlier.formerIdsOf(identity);
+        UUID first = former.isEmpty() ? ownId(identity) : former.getFirst();
+        if (settlement.answer().isApplied()) return settlement.id().equals(first) ? -1 : 0;
         if (!settlement.salt().isEmpty()) return 1;
         return Verdict.of(settlement.answer()).isRejection() ? ANOTHERS : 2;
     }
@@ -254,9 +242,5 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
     private static UUID followed(UUID id, Map<UUID, Stored> stored) {
         Stored held = stored.get(id);
         return held == null ? id : Objects.requireNonNullElse(held.pointsTo(), id);
-    }
-
-    private Age ageOf(Identity identity) {
-        return Age.of(identity, past.zone);
     }
 }

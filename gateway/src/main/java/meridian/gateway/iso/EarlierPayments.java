@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
@@ -16,7 +17,7 @@ import meridian.protocol.operation.SealNames;
 import meridian.protocol.proof.FeedEntry;
 
 /// What a bank paid by message before version 4 of the rules, as its feed shows it. An earlier release may have indexed
-/// those, and so under their ids alone. See [Kinship#inFeed].
+/// those, and so under their ids alone. See [FormerKin#inFeed].
 public interface EarlierPayments {
     /// For the payee's account, which an offer does not have yet.
     long ANY_ACCOUNT = -1;
@@ -37,6 +38,15 @@ public interface EarlierPayments {
     /// read does.
     CompletableFuture<Map<UUID, UUID>> under(List<UUID> keys, Duration timeout);
 
+    /// The key of the payments between these accounts with this amount.
+    ///
+    /// @param to the number of the payee's account, or what stands for it
+    static UUID keyOfLookalike(Origin kind, AccountId from, int payee, long to, long amount) {
+        return Ids.derived(Sha256.of(
+                "pacs.008-lookalike/1",
+                out -> out.u8(kind.ordinal()).i64(from.key()).i64(payee).i64(to).i64(amount)));
+    }
+
     /// A payment is kept under its seal's name and, unless it has left all its names, under its accounts and amount.
     static List<UUID> keysOf(FeedEntry entry, Genesis genesis) {
         Reference seal = entry.reference();
@@ -53,7 +63,7 @@ public interface EarlierPayments {
         AccountId to = entry.counterparty();
         LongStream.of(to.number(), ANY_ACCOUNT, ACCEPTED_ACCOUNT)
                 .filter(number -> number != ACCEPTED_ACCOUNT || Seal.isAccepted(seal))
-                .forEach(number -> keys.add(Ids.ofLookalike(kind, entry.account(), to.bank(), number, entry.amount())));
+                .forEach(number -> keys.add(keyOfLookalike(kind, entry.account(), to.bank(), number, entry.amount())));
         return keys;
     }
 }

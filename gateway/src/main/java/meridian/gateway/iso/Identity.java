@@ -1,17 +1,15 @@
 package meridian.gateway.iso;
 
-import static java.util.stream.Collectors.joining;
-
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
-import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -33,22 +31,19 @@ public record Identity(
         String date,
         String created,
         boolean isFlagged) {
-    private static final String NOT_PROVIDED = "NOTPROVIDED";
+    public static final String NOT_PROVIDED = "NOTPROVIDED";
 
     /// Those of the [#agentNames] that name nothing.
     static final List<String> BLANK_AGENTS = List.of("", "member:" + NOT_PROVIDED);
 
     /// From the eve of a long weekend to the next business day.
-    static final int DAYS_OF_A_DUPLICATE = 5;
-
-    /// No system on the way begins an `InstrId` so.
-    private static final String NOT_A_COPY = "NOTACOPY";
+    public static final int DAYS_OF_A_DUPLICATE = 5;
 
     private static final int QUALIFIERS_SOUGHT = 7;
     private static final int PLACE_OF_A_RETURN = -1;
 
     /// Of an agent's identifiers, the best first. Seals hold these positions, so they never change.
-    enum AgentKind {
+    public enum AgentKind {
         HEAD_OFFICE,
         BRANCH,
         MEMBER_ID,
@@ -64,7 +59,7 @@ public record Identity(
         return new Identity(id, identifiers, PLACE_OF_A_RETURN, bank, bank, "", "", false);
     }
 
-    boolean isReturn() {
+    public boolean isReturn() {
         return place == PLACE_OF_A_RETURN;
     }
 
@@ -78,16 +73,33 @@ public record Identity(
     }
 
     /// The day by which its payer is found. With a UETR `CreDtTm` is no content, so it cannot count.
-    LocalDate day() {
+    public LocalDate day() {
         return parsed(dayText());
     }
 
-    static LocalDate parsed(String day) {
+    public static LocalDate parsed(String day) {
         try {
-            return day.isEmpty() ? AgentEntry.EARLIEST : LocalDate.parse(day);
+            if (day.isEmpty()) return AgentEntry.EARLIEST;
+            return isPlainDay(day)
+                    ? LocalDate.of(
+                            Integer.parseInt(day, 0, 4, 10),
+                            Integer.parseInt(day, 5, 7, 10),
+                            Integer.parseInt(day, 8, 10, 10))
+                    : LocalDate.parse(day);
         } catch (DateTimeException _) {
             return AgentEntry.EARLIEST;
         }
+    }
+
+    /// Whether it has the form `2027-01-05`. The JDK's parser takes as long for that as several hashes.
+    private static boolean isPlainDay(String text) {
+        if (text.length() != 10) return false;
+        for (int i = 0; i < text.length(); i++) {
+            char c = text.charAt(i);
+            boolean fits = (i == 4 || i == 7) ? c == '-' : (c >= '0' && c <= '9');
+            if (!fits) return false;
+        }
+        return true;
     }
 
     /// Under version 3 of the rules.
@@ -102,32 +114,16 @@ public record Identity(
     }
 
     /// What releases up to 3.0.0 gave it.
-    UUID formerId() {
-        return uetr != null ? uetr : Ids.derived(identifiers, place);
+    public UUID formerId() {
+        return uetr != null ? uetr : Ids.derived(List.of(identifiers.split("\n", -1)), place);
     }
 
     /// What they gave its first twin, had that no surplus spaces.
-    UUID tidyId() {
+    public UUID tidyId() {
         if (uetr != null) return uetr;
-        return Ids.derived(
-                Stream.of(identifiers.split("\n", -1)).map(Content::normalised).collect(joining("\n")), 1);
-    }
-
-    /// The tidy ids that it would have with this `InstrId` and `TxId`, however blanks are written.
-    List<UUID> tidyIdsWith(String instructionId, String transactionId) {
-        String messageId = messageId();
-        var ids = new ArrayList<UUID>();
-        for (String second : spellingsOf(instructionId)) {
-            for (String third : spellingsOf(endToEndId())) {
-                for (String fourth : spellingsOf(transactionId))
-                    ids.add(Ids.derived(String.join("\n", messageId, second, third, fourth), 1));
-            }
-        }
-        return ids;
-    }
-
-    private static List<String> spellingsOf(String name) {
-        return name.isEmpty() ? List.of("", NOT_PROVIDED) : List.of(name);
+        String[] lines = identifiers.split("\n", -1);
+        Arrays.setAll(lines, i -> Content.normalised(lines[i]));
+        return Ids.derived(Arrays.asList(lines), 1);
     }
 
     /// The day in its names other than a UETR.
@@ -137,7 +133,7 @@ public record Identity(
 
     /// The days that its original may have had, its own first and the earliest last. A stamp's day depends on the zone
     /// of who stamped it, and a duplicate may have been dated anew.
-    List<String> daysOfCopies() {
+    public List<String> daysOfCopies() {
         var days = new ArrayList<>(List.of(dayOfNames()));
         if (!date.isEmpty() && !isFlagged) return days;
         LocalDate own = parsed(dayOfNames());
@@ -154,28 +150,10 @@ public record Identity(
         return namings * (QUALIFIERS_SOUGHT * daysOfCopies().size() + DAYS_OF_A_DUPLICATE);
     }
 
-    /// Whether its sender says that it is none of the payments that an earlier release made between its accounts.
-    boolean deniesBeingACopy() {
-        return instructionId().startsWith(NOT_A_COPY);
-    }
-
-    /// The first day of an original that an earlier release paid. That left no mark of a missing date, so a dated copy
-    /// may be of one that was stamped on the day before.
-    private LocalDate firstDay() {
-        List<String> days = daysOfCopies();
-        LocalDate first = parsed(days.getLast());
-        return days.size() == 1 && first.isAfter(AgentEntry.EARLIEST) ? first.minusDays(1) : first;
-    }
-
-    /// When that day began for its sender. Nothing is paid before its date.
-    long earliestPaymentMs() {
+    /// When a day began for its sender.
+    public long startOf(LocalDate day) {
         String offset = date.substring(MessageReader.dayOf(date).length());
-        return Period.of(firstDay() + offset, created, "", List.of()).fromMs();
-    }
-
-    /// Whether it or its original may have been paid by this time, in any zone, or have been under way.
-    boolean mayBePaidBy(long timeMs) {
-        return !firstDay().isAfter(AgentRegister.dayOf(timeMs).plusDays(1));
+        return Period.of(day + offset, created, "", List.of()).fromMs();
     }
 
     /// Whether a transfer under this id may be of this transaction, by the rules of any release.
@@ -187,24 +165,26 @@ public record Identity(
         return date.isEmpty() && uetr != null ? "" : dayOfNames();
     }
 
-    String messageId() {
+    public String messageId() {
         return Content.evenlySpaced(line(0));
     }
 
-    String instructionId() {
+    public String instructionId() {
         return nameIn(line(1));
     }
 
-    String endToEndId() {
+    public String endToEndId() {
         return nameIn(line(2));
     }
 
-    String transactionId() {
+    public String transactionId() {
         return nameIn(identifiers.substring(identifiers.lastIndexOf('\n') + 1));
     }
 
     private String line(int number) {
-        return identifiers.split("\n", -1)[number];
+        int start = 0;
+        for (int i = 0; i < number; i++) start = identifiers.indexOf('\n', start) + 1;
+        return identifiers.substring(start, identifiers.indexOf('\n', start));
     }
 
     /// Empty if the text only fills the place of a name.
@@ -214,11 +194,10 @@ public record Identity(
     }
 
     /// That of the best identifier of the debtor's agent, or null if it has none.
-    @Nullable
-    AgentKind agentKind(Roster founders) {
+    public @Nullable AgentKind agentKind(Roster founders) {
         String bic = debtorAgent.bic();
         if (!bic.isEmpty()) return bic.equals(Identifiers.headOffice(bic)) ? AgentKind.HEAD_OFFICE : AgentKind.BRANCH;
-        Predicate<String> isItsOwn = id -> !nameIn(id).isEmpty() && new Agent("", id, "").bankFixedBy(founders) == null;
+        Predicate<String> isItsOwn = id -> !nameIn(id).isEmpty() && Agent.bankWithId(id, founders) == null;
         if (isItsOwn.test(debtorAgent.memberId())) return AgentKind.MEMBER_ID;
         if (isItsOwn.test(debtorAgent.otherId())) return AgentKind.OTHER_ID;
         return debtorAgent.isEmpty() ? null : AgentKind.BANK_NAME;
@@ -226,19 +205,20 @@ public record Identity(
 
     /// One for each identifier of the debtor's agent, the BIC first. A founder has one name however it is spelled. The
     /// clearing system is left out, since a copy may add it, and an id counts only within its bank.
-    List<String> agentNames(Roster founders) {
+    public List<String> agentNames(Roster founders) {
         var names = new ArrayList<String>();
         var banks = new ArrayList<String>();
         if (!debtorAgent.bic().isEmpty()) {
-            String founder = new Agent(debtorAgent.bic(), "", "").bankFixedBy(founders);
+            String founder = Agent.founderWithBic(debtorAgent.bic(), founders);
             names.add(founder == null ? "bic:" + debtorAgent.bic() : AgentKey.NAMED + founder);
         }
         for (Agent.Member member : debtorAgent.members()) {
-            String bank = new Agent("", member.id(), "").bankFixedBy(founders);
+            String bank = Agent.bankWithId(member.id(), founders);
             if (bank == null) names.add("member:" + member.id());
             else banks.add(AgentKey.NAMED + bank);
         }
         names.addAll(banks);
-        return names.isEmpty() ? List.of("") : names.stream().distinct().toList();
+        if (names.isEmpty()) return List.of("");
+        return names.size() == 1 ? names : List.copyOf(new LinkedHashSet<>(names));
     }
 }

@@ -2,7 +2,6 @@ package meridian.gateway.iso;
 
 import static java.util.Objects.requireNonNull;
 
-import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalInt;
 import meridian.client.Answer;
@@ -17,17 +16,15 @@ import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
 
 /// Decides whether the operation that the ledger holds under a transaction's id is that very transaction.
-record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
+record Likeness(Instruction sent, Stored stored, SaltKeys keys, EarlierReleases earlier) {
     /// Pending: the transfer was sealed with a secret that this gateway lacks.
     static final String SALT_KEY_MISSING = "salt_key_missing";
 
     /// Ends the reason of a transaction that cannot be compared, and may be what was paid under its id.
     private static final String ALREADY_APPLIED = ", but this id has already applied";
 
-    private static final long DAY_MS = Duration.ofDays(1).toMillis();
-
-    static Settlement judge(Instruction sent, Stored stored, SaltKeys keys) {
-        return new Likeness(sent, stored, keys).judge();
+    static Settlement judge(Instruction sent, Stored stored, SaltKeys keys, EarlierReleases earlier) {
+        return new Likeness(sent, stored, keys, earlier).judge();
     }
 
     private Settlement judge() {
@@ -111,8 +108,7 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
         return null;
     }
 
-    /// Release 1.0.0 stored no more of a transaction than its accounts and its amount. Any later one would have sealed
-    /// it, so that is a transfer from JSON.
+    /// A transfer from JSON, or one of an earlier release.
     private Settlement judgeUnsealed(Operation.Transfer transfer) {
         if (transfer.linked() || transfer.deadlineMs() != Operation.NO_DEADLINE) {
             return mayHaveMoved(transfer.from(), transfer.to()) ? undecided() : duplicate();
@@ -129,14 +125,7 @@ record Likeness(Instruction sent, Stored stored, SaltKeys keys) {
             return Settlement.uncertified(
                     stored.id(), Status.INVALID, sent.obstacle().label() + ALREADY_APPLIED);
         }
-        // One that was made much later may be next month's order.
-        boolean isOfItsTime = Age.of(sent.identity(), null).earliestMs() <= stored.timeMs() + DAY_MS;
-        // Twins with equal accounts and amounts differ only in their ids.
-        boolean mayBeItsTwins =
-                sent.twins().byTidyId() && !stored.id().equals(sent.identity().formerId());
-        return stored.isOfFirstRelease() && isOfItsTime && !mayBeItsTwins
-                ? replayed(Settlement.CONTENT_NOT_COMPARED, "")
-                : undecided();
+        return earlier.paidWithNoSeal(sent, stored) ? replayed(Settlement.CONTENT_NOT_COMPARED, "") : undecided();
     }
 
     /// Whether the stored operation applied, between accounts that may have been this transaction's at the time.

@@ -1,21 +1,21 @@
 package meridian.gateway.iso;
 
 /// Which names a transaction has, beside that of its message. Seals hold these positions, so they never change.
-enum Naming {
+public enum Naming {
     BOTH(true, true),
     UETR(true, false),
     TX_ID(false, true),
     NEITHER(false, false);
 
-    final boolean hasUetr;
-    final boolean hasTxId;
+    public final boolean hasUetr;
+    public final boolean hasTxId;
 
     Naming(boolean hasUetr, boolean hasTxId) {
         this.hasUetr = hasUetr;
         this.hasTxId = hasTxId;
     }
 
-    static Naming of(Identity identity) {
+    public static Naming of(Identity identity) {
         boolean hasUetr = identity.hasUetr() && !identity.isReturn();
         if (identity.transactionId().isEmpty()) return hasUetr ? UETR : NEITHER;
         return hasUetr ? BOTH : TX_ID;

@@ -65,12 +65,12 @@ record Timetable(
     private long nowFor(Identity identity) {
         long leadMs = ledgerMs() - ownMs;
         if (ledgerMs() == 0 || (leadMs <= AGREEING_MS && leadMs >= -STALE_MS)) return ownMs;
-        Age age = Age.of(identity, byBank == null ? null : byBank.zone());
+        Stamp stamp = Stamp.of(identity.created(), byBank == null ? null : byBank.zone());
         // A stamp with no offset fits any clock, so the slower one counts, which never makes a payment early.
-        if (age.earliestMs() != age.latestMs()) return Math.min(ownMs, ledgerMs());
+        if (stamp.earliestMs() != stamp.latestMs()) return Math.min(ownMs, ledgerMs());
         // Stamps get older on their way, so one that lies between the clocks is mostly the faster one's.
         long slowerMs = Math.min(ownMs, ledgerMs());
-        return age.latestMs() > slowerMs + Math.abs(leadMs) / 4 ? Math.max(ownMs, ledgerMs()) : slowerMs;
+        return stamp.latestMs() > slowerMs + Math.abs(leadMs) / 4 ? Math.max(ownMs, ledgerMs()) : slowerMs;
     }
 
     /// No clock alone makes a payment early.

@@ -125,7 +125,7 @@ public record Translator(
                 : byRows.bankOf(route.debtor().agent().inNoSystem());
         boolean wasAnothers = formerBank != (payerBank >= 0 ? payerBank : listedBank)
                 && (payerBank >= 0 || listedBank < 0)
-                && payers.mayPredateCutOver(transaction.identity());
+                && Age.mayPredateCutOver(transaction.identity(), payers, null);
         return new Payment(
                 message,
                 transaction,

@@ -19,12 +19,12 @@ import meridian.protocol.operation.Reference;
 
 /// Reads which spellings of an agent a bank won under release 3.0.0, so that no other bank paid for them. That release
 /// noted each in a cancel with a reference of its own. Where something else held the id, it took the next of a series.
-final class WonAgents {
+public final class WonAgents {
     private static final Reference NOTE = new Reference("6d61726b");
 
     private WonAgents() {}
 
-    static CompletableFuture<Set<Agent>> among(Collection<Agent> agents, LedgerCalls ledger) {
+    public static CompletableFuture<Set<Agent>> among(Collection<Agent> agents, LedgerCalls ledger) {
         var byId = new HashMap<UUID, List<Agent>>();
         // Agents that differ only in a clearing system were one.
         for (Agent agent : agents)

@@ -12,6 +12,7 @@ import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Outcome;
@@ -85,13 +86,19 @@ class SaltFileTest {
                 applied,
                 0,
                 false);
+        var genesis = Genesis.fromJson(Files.readAllBytes(Path.of("../docs/formats/vectors/genesis.json")));
+        var earlier = Legacy.assumed(Payers.of(genesis), 0, null);
         Path key = newKeyIn(fresh);
         assertEquals(
                 "pending (salt_key_missing)",
-                Likeness.judge(sent, stored, SaltFile.open("B01", key)).answer().describe());
+                Likeness.judge(sent, stored, SaltFile.open("B01", key), earlier)
+                        .answer()
+                        .describe());
 
         Files.write(fresh.resolve("B01.salt"), Files.readAllBytes(old.resolve("B01.salt")), StandardOpenOption.APPEND);
-        assertEquals(new Settlement(id, applied, seal.salt()), Likeness.judge(sent, stored, SaltFile.open("B01", key)));
+        assertEquals(
+                new Settlement(id, applied, seal.salt()),
+                Likeness.judge(sent, stored, SaltFile.open("B01", key), earlier));
     }
 
     private static Path newKeyIn(Path folder) throws IOException {

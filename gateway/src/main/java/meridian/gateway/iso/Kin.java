@@ -1,0 +1,18 @@
+package meridian.gateway.iso;
+
+import java.util.UUID;
+
+/// An id under which a bank may have paid a payment: see [Kinship].
+///
+/// @param isSure whether what has paid there is this payment beyond doubt, since both have the same best name
+/// @param sinceMs what was paid earlier is another payment
+/// @param needsItsDebtor whether what another account has paid is another payment
+public record Kin(UUID id, boolean isSure, long sinceMs, boolean needsItsDebtor) {
+    public Kin(UUID id, boolean isSure, long sinceMs) {
+        this(id, isSure, sinceMs, false);
+    }
+
+    public Kin(UUID id, boolean isSure) {
+        this(id, isSure, Long.MIN_VALUE);
+    }
+}
