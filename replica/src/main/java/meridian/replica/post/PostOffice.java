@@ -47,7 +47,8 @@ public final class PostOffice implements Part {
         NONE(0),
         /// Gateways turn to members only for what no standby carries.
         MEMBER(32 << 20),
-        STANDBY(128 << 20);
+        /// One alone carries a burst of the whole scheme: 60,000 offers of 2 KB a second, and their verdicts.
+        STANDBY(256 << 20);
 
         private final long bytesPerSecond;
 

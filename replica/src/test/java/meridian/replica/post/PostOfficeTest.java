@@ -54,15 +54,15 @@ class PostOfficeTest {
 
     @Test
     void aPairASenderAndAllTogetherEachHaveABound() {
-        assertEquals(List.of(4, 0, 4, 0), List.of(flood(0, 1), flood(0, 1), flood(0, 2), flood(0, 3)));
-        assertEquals(24, IntStream.range(1, 20).map(sender -> flood(sender, 0)).sum());
+        assertEquals(List.of(8, 0, 8, 0), List.of(flood(0, 1), flood(0, 1), flood(0, 2), flood(0, 3)));
+        assertEquals(48, IntStream.range(1, 20).map(sender -> flood(sender, 0)).sum());
         nanos += Duration.ofSeconds(1).toNanos();
-        assertEquals(4, flood(0, 1));
+        assertEquals(8, flood(0, 1));
     }
 
     @Test
     void aNodeThatIsBehindOrHasJustTakenASeatRelaysNothing() {
-        assertEquals(4, flood(0, 1));
+        assertEquals(8, flood(0, 1));
         duty = Duty.NONE;
         assertEquals(0, flood(2, 3));
         duty = Duty.MEMBER;

@@ -4,6 +4,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.roster.Address;
 import meridian.protocol.roster.Node;
+import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,10 @@ record Directory(Roster roster) {
             case Peer.Gateway gateway ->
                 lists(peer) && roster.bank(gateway.bank()).gatewayKeys().contains(key);
         };
+    }
+
+    boolean isStandby(Peer peer) {
+        return peer instanceof Peer.Node(String name) && roster.roleOf(name) == Role.STANDBY;
     }
 
     boolean isWatcher(Peer peer) {

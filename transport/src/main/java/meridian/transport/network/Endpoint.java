@@ -34,6 +34,9 @@ final class Endpoint {
     /// With what each message is charged, three times the questions that a node answers.
     private static final long QUESTION_BYTES_PER_SECOND = 32 << 20;
 
+    /// As much as a standby relays for one bank. See `journal/letters.md`.
+    private static final long LETTER_BYTES_PER_SECOND = 64 << 20;
+
     /// Each costs a signature check. A connection has up to 32 gateways, and refused ones try again every two seconds.
     static final int JOINS_PER_SECOND = 64;
 
@@ -57,6 +60,7 @@ final class Endpoint {
     private final AtomicLong bytesAwaitingLanes = new AtomicLong();
 
     private volatile Directory directory;
+    private volatile boolean isStandby;
     private volatile @Nullable Receiver receiver;
     private volatile BooleanSupplier yields = () -> false;
     private volatile boolean closed;
@@ -68,6 +72,7 @@ final class Endpoint {
         this.tls = tls;
         this.threads = threads;
         this.directory = directory;
+        isStandby = directory.isStandby(self);
     }
 
     Hash ledger() {
@@ -128,16 +133,22 @@ final class Endpoint {
     }
 
     /// How fast this peer is read on this lane, or null for as fast as it sends. Watchers and gateways have little to
-    /// say on the votes lane, and gateways nothing on the bulk lane, whose threads others wait for. Even a question
-    /// that is refused costs an answer.
+    /// say on the votes lane. A gateway's bulk lane carries its letters, for which only a standby has much time.
+    /// Even a question that is refused costs an answer.
     @Nullable
     TokenBucket readingRate(Peer peer, Lane lane) {
         boolean isPaced =
                 lane == Lane.VOTES ? directory.isOneOfMany(peer) : lane != Lane.DATA && peer instanceof Peer.Gateway;
         if (!isPaced) return null;
-        long perSecond = lane == Lane.QUERIES ? QUESTION_BYTES_PER_SECOND : PACED_BYTES_PER_SECOND;
         return readingRates.computeIfAbsent(
-                new Way(peer.principal(), lane), _ -> new TokenBucket(perSecond, PACED_BURST, System.nanoTime()));
+                new Way(peer.principal(), lane),
+                _ -> new TokenBucket(() -> paceOf(lane), PACED_BURST, System.nanoTime()));
+    }
+
+    /// A standby that takes a seat reads letters at a member's pace from then on.
+    private long paceOf(Lane lane) {
+        if (lane == Lane.QUERIES) return QUESTION_BYTES_PER_SECOND;
+        return lane == Lane.BULK && isStandby ? LETTER_BYTES_PER_SECOND : PACED_BYTES_PER_SECOND;
     }
 
     /// Whether one more gateway may ask to join a connection of this peer. Dialling anew gains it nothing.
@@ -186,6 +197,7 @@ final class Endpoint {
     /// Pins a new set of keys, and cuts off whoever is no longer in it.
     void pin(Directory next) {
         directory = next;
+        isStandby = next.isStandby(self);
         for (Stream stream : streams) {
             Stream.Remote remote = stream.remote();
             if (remote != null && !next.pins(remote.hello().sender(), remote.key())) {

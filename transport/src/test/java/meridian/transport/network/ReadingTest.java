@@ -11,15 +11,20 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
+import meridian.protocol.committee.Committee;
+import meridian.protocol.committee.Member;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.flow.TokenBucket;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.FollowMessage;
 import meridian.protocol.message.Lane;
 import meridian.protocol.message.Message;
 import meridian.protocol.message.Question;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.transport.network.Sandbox.Inbox;
 import org.junit.jupiter.api.AutoClose;
@@ -73,6 +78,27 @@ class ReadingTest {
         assertSame(
                 requireNonNull(endpoint.readingRate(new Peer.Gateway(0, 1), Lane.QUERIES)),
                 endpoint.readingRate(new Peer.Gateway(0, 2), Lane.QUERIES));
+    }
+
+    @Test
+    void aStandbyReadsABanksLettersEightTimesAsFastAsItDoesOnceItHasASeat() {
+        Roster roster = sandbox.roster;
+        var endpoint = new Endpoint(
+                Sandbox.LEDGER, B, 0, new TlsIdentity(sandbox.keyOfB), sandbox.threads, new Directory(roster));
+        TokenBucket letters = requireNonNull(endpoint.readingRate(new Peer.Gateway(0, 1), Lane.BULK));
+        assertEquals(1, secondsFor(64 << 20, letters), 0.01);
+
+        var member = new Member("b", 0, "B01", requireNonNull(sandbox.entry(B).votingKey()));
+        var seated = new Committee(2, 2, List.of(member));
+        endpoint.pin(new Directory(new Roster(roster.banks(), roster.nodes(), seated, roster.parameters())));
+        assertEquals(8, secondsFor(64 << 20, letters), 0.01);
+    }
+
+    private static double secondsFor(long bytes, TokenBucket pace) {
+        long now = System.nanoTime();
+        pace.emptyFor(Duration.ZERO, now);
+        pace.take(bytes, now);
+        return pace.nanosUntilTokens(now) / 1e9;
     }
 
     @Test
