@@ -169,6 +169,7 @@ public final class Line {
                 bytes += next.weight();
             }
             if (letters.isEmpty()) return;
+            way.approach();
             unacknowledged.put(sendFrame(letters, bytes), new Sent(letters, bytes, now));
             unacknowledgedBytes += bytes;
             if (unansweredNanos == null) unansweredNanos = now;

@@ -136,10 +136,12 @@ public final class Post {
 
     private void offer(Peer from, Message message) {
         if (!(from instanceof Peer.Node relay)) return;
-        if (message instanceof Carry carry)
+        if (message instanceof Carry carry) {
             arrivals.post(relay, carry.bank(), carry.parcel().size(), () -> receive(relay, carry));
-        else if (message instanceof PostMessage.Listening)
-            arrivals.post(relay, Arrivals.THE_RELAY, 0, () -> relays.answered(relay));
+        } else if (message instanceof PostMessage.Listening) {
+            long arrivedNanos = loop.nanoTime();
+            arrivals.post(relay, Arrivals.THE_RELAY, 0, () -> relays.answered(relay, arrivedNanos));
+        }
     }
 
     private void receive(Peer.Node relay, Carry carry) {

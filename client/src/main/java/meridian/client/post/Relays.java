@@ -23,7 +23,9 @@ final class Relays {
     private final Loop loop;
     private final long startedNanos;
     private final Map<Peer.Node, Long> answeredNanos = new HashMap<>();
+    private final Distances distances = new Distances();
     private List<Peer.Node> standbys = List.of();
+    private List<Peer.Node> nearStandbys = List.of();
     private List<Peer.Node> members = List.of();
     private long box;
     private long listenedNanos;
@@ -41,12 +43,14 @@ final class Relays {
         listenedNanos = now;
         answeredNanos.values().removeIf(at -> now - at > SILENT_NANOS);
         review();
+        distances.asked(now);
         for (Role role : List.of(Role.STANDBY, Role.CORE)) {
             for (Peer.Node relay : nodes(role)) gateway.post().send(relay, new PostMessage.Listen(box));
         }
     }
 
-    void answered(Peer.Node relay) {
+    void answered(Peer.Node relay, long arrivedNanos) {
+        distances.answered(relay, arrivedNanos);
         if (answeredNanos.put(relay, loop.nanoTime()) == null) review();
     }
 
@@ -67,6 +71,15 @@ final class Relays {
         return mayYetAnswer ? null : pickMember(turn);
     }
 
+    boolean isNear(Peer.Node relay) {
+        return nearStandbys.contains(relay);
+    }
+
+    /// One of the nearest standbys. Null while none answers.
+    Peer.@Nullable Node pickNear(int turn) {
+        return nearStandbys.isEmpty() ? null : nearStandbys.get(Math.floorMod(turn, nearStandbys.size()));
+    }
+
     Peer.@Nullable Node pickMember(int turn) {
         return members.isEmpty() ? null : members.get(Math.floorMod(turn, members.size()));
     }
@@ -84,6 +97,7 @@ final class Relays {
 
     private void review() {
         standbys = answering(Role.STANDBY);
+        nearStandbys = distances.nearestOf(standbys);
         members = answering(Role.CORE);
     }
 

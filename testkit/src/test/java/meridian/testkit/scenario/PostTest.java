@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import meridian.client.post.Letter;
 import meridian.client.post.Post;
 import meridian.protocol.message.PostMessage;
@@ -169,6 +170,69 @@ class PostTest {
         payer.send(1, SECRET + "?");
 
         consortium.within(Duration.ofSeconds(2)).await("a reply", () -> !payer.heard.isEmpty());
+    }
+
+    /// The line begins at the standby of a third site. In the first two cases, only one of the banks has its own.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void lettersComeToTakeAStandbyInTheSiteOfEitherBank(int siteWithoutStandby) {
+        var consortium = small(3).sites(3).start();
+        Clerk payer = clerk(consortium, 0);
+        var _ = clerk(consortium, 1);
+        SimNode far = standbyIn(consortium, 2);
+        var away = consortium.network().isolate(List.of(standbyIn(consortium, 0), standbyIn(consortium, 1)));
+        consortium.runFor(Duration.ofSeconds(4));
+        assertEquals(Set.of(far.name()), carriers(consortium, payer, 20));
+        away.end();
+        if (siteWithoutStandby < 2) standbyIn(consortium, siteWithoutStandby).kill();
+        ask(consortium, payer, 60);
+
+        assertFalse(carriers(consortium, payer, 120).contains(far.name()));
+    }
+
+    @Test
+    void aNearStandbyThatLosesLettersIsTriedLessAndLessOften() {
+        var consortium = small(3).sites(3).start();
+        Clerk payer = clerk(consortium, 0);
+        var _ = clerk(consortium, 1);
+        SimNode liar = standbyIn(consortium, 0);
+        var _ = consortium.network().drop(sent -> sent.isFrom(liar) && sent.carries(Carry.class));
+        ask(consortium, payer, 240);
+
+        long late = IntStream.range(0, 160)
+                .filter(_ -> {
+                    payer.heard.clear();
+                    ask(consortium, payer, 2);
+                    return payer.heard.isEmpty();
+                })
+                .count();
+        assertEquals(0, late);
+    }
+
+    private static SimNode standbyIn(Consortium consortium, int site) {
+        return consortium.nodes(Role.STANDBY).stream()
+                .filter(node -> node.site() == site)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /// The standbys that pass frames on while so many questions are asked.
+    private static Set<String> carriers(Consortium consortium, Clerk payer, int questions) {
+        var carriers = new TreeSet<String>();
+        consortium.network().watch(sent -> {
+            if (sent.from().startsWith("standby")
+                    && sent.message() instanceof Carry carry
+                    && carry.parcel().array()[0] == FRAME) carriers.add(sent.from());
+        });
+        ask(consortium, payer, questions);
+        return Set.copyOf(carriers);
+    }
+
+    private static void ask(Consortium consortium, Clerk payer, int questions) {
+        for (int i = 0; i < questions; i++) {
+            payer.send(1, SECRET + "?");
+            consortium.runFor(Duration.ofMillis(50));
+        }
     }
 
     @Test
