@@ -105,9 +105,8 @@ public final class Line {
     ///
     /// @throws MalformedException if the other end has sealed nonsense
     List<byte[]> receive(Peer.Node carrier, Parcel.Frame frame) {
-        byte[] plain = keys.open(frame);
-        if (plain == null) return List.of();
-        var in = new Reader(plain);
+        Reader in = keys.open(frame);
+        if (in == null) return List.of();
         List<Long> arrived = in.list(MAX_RECEIPTS, Reader::u64);
         List<byte[]> letters = in.whole(rest -> rest.list(FRAME_BYTES, each -> each.bytes(Letter.MAX_BYTES)));
         // Only news counts, or a relay could hold the line to itself with copies.
@@ -152,7 +151,7 @@ public final class Line {
             flush();
         }
         if (!receipts.isEmpty()) {
-            var _ = sendFrame(List.of(), 0);
+            var _ = sendFrame(List.of());
         }
     }
 
@@ -170,18 +169,16 @@ public final class Line {
             }
             if (letters.isEmpty()) return;
             way.approach();
-            unacknowledged.put(sendFrame(letters, bytes), new Sent(letters, bytes, now));
+            unacknowledged.put(sendFrame(letters), new Sent(letters, bytes, now));
             unacknowledgedBytes += bytes;
             if (unansweredNanos == null) unansweredNanos = now;
         }
     }
 
-    private long sendFrame(List<Letter> letters, int bytes) {
-        var plain = new Writer(bytes + Long.BYTES * (receipts.size() + 1))
-                .list(receipts, Writer::u64)
-                .list(letters, (out, letter) -> out.bytes(letter.bytes));
+    private long sendFrame(List<Letter> letters) {
+        Parcel.Frame frame = keys.seal(
+                plain -> plain.list(receipts, Writer::u64).list(letters, (out, letter) -> out.bytes(letter.bytes)));
         receipts.clear();
-        Parcel.Frame frame = keys.seal(plain.toBytes());
         relays.send(way.relay(), bank(), card.box(), frame);
         return frame.number();
     }

@@ -20,6 +20,8 @@ import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.wire.Bytes;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,10 @@ final class OwnKey {
     private final byte[] secret = new byte[BYTES];
     private final Hash ledger;
     private final Card card;
+    /// All lines write and open their frames here, one at a time. It grows to the largest frame.
+    private final Writer outgoing = new Writer();
+
+    private byte[] incoming = new byte[0];
     private long frames;
 
     OwnKey(int bank, SigningDomain domain, Signer signer, RandomGenerator random) {
@@ -109,22 +115,26 @@ final class OwnKey {
             this.inward = inward;
         }
 
-        Parcel.Frame seal(byte[] plain) {
+        Parcel.Frame seal(Writable content) {
             long number = ++frames;
+            ByteBuffer plain = outgoing.clear().put(content).view();
             try {
                 sealing.init(Cipher.ENCRYPT_MODE, outward, nonce(number));
-                return new Parcel.Frame(number, new Bytes(sealing.doFinal(plain)));
+                return new Parcel.Frame(number, new Bytes(sealing.doFinal(plain.array(), plain.arrayOffset(), plain.limit())));
             } catch (GeneralSecurityException e) {
                 throw missing(e);
             }
         }
 
-        /// Null unless the other end sealed it.
-        byte @Nullable [] open(Parcel.Frame frame) {
-            if (frame.sealed().size() < TAG_BITS / Byte.SIZE) return null;
+        /// Null unless the other end sealed it. The next frame of any line spoils it.
+        @Nullable
+        Reader open(Parcel.Frame frame) {
+            byte[] sealed = frame.sealed().array();
+            if (sealed.length < TAG_BITS / Byte.SIZE) return null;
+            if (incoming.length < sealed.length) incoming = new byte[sealed.length];
             try {
                 opening.init(Cipher.DECRYPT_MODE, inward, nonce(frame.number()));
-                return opening.doFinal(frame.sealed().array());
+                return new Reader(ByteBuffer.wrap(incoming, 0, opening.doFinal(sealed, 0, sealed.length, incoming)));
             } catch (AEADBadTagException _) {
                 return null;
             } catch (GeneralSecurityException e) {

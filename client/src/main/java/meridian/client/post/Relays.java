@@ -23,6 +23,7 @@ final class Relays {
     private final Loop loop;
     private final long startedNanos;
     private final Map<Peer.Node, Long> answeredNanos = new HashMap<>();
+    private final Writer out = new Writer();
     private final Distances distances = new Distances();
     private List<Peer.Node> standbys = List.of();
     private List<Peer.Node> nearStandbys = List.of();
@@ -85,8 +86,7 @@ final class Relays {
     }
 
     void send(Peer.Node relay, int bank, long toBox, Parcel parcel) {
-        var out = new Writer();
-        Parcel.VARIANTS.write(out, parcel);
+        Parcel.VARIANTS.write(out.clear(), parcel);
         gateway.post().send(relay, new PostMessage.Carry(bank, box, toBox, new Bytes(out.toBytes())));
     }
 
