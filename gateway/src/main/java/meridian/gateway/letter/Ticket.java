@@ -1,7 +1,7 @@
 package meridian.gateway.letter;
 
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.UUID;
@@ -39,6 +39,8 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
         private static final String PREFIX = "MRD";
         private static final Pattern LONG_TEXT = Pattern.compile("m[0-9A-Za-z]{34}");
         private static final String DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
+        private static final long BASE = 62;
+        private static final long FIVE_DIGITS = BASE * BASE * BASE * BASE * BASE;
         private static final int REST_BYTES = 9;
         private static final Bytes NO_REST = new Bytes(new byte[0]);
         /// The letters `long ref`, which are written before one.
@@ -102,14 +104,29 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
                 return PREFIX
                         + HexFormat.of().toHexDigits(high)
                         + HexFormat.of().toHexDigits(low);
-            var text = new StringBuilder();
-            var number = new BigInteger(1, encoded(), Long.BYTES, 2 * Long.BYTES + REST_BYTES);
-            while (text.length() < 34) {
-                BigInteger[] parts = number.divideAndRemainder(BigInteger.valueOf(DIGITS.length()));
-                text.append(DIGITS.charAt(parts[1].intValue()));
-                number = parts[0];
+            return new String(longText(), StandardCharsets.ISO_8859_1);
+        }
+
+        /// A long division of its 200 bits in parts of 32, which gives five digits in each round.
+        private byte[] longText() {
+            byte[] tail = rest.array();
+            long middle = low << 8 | Byte.toUnsignedLong(tail[0]);
+            long last = ByteBuffer.wrap(tail).getLong(1);
+            long first = high << 8 | low >>> 56;
+            long[] parts = {high >>> 56, first >>> 32, first, middle >>> 32, middle, last >>> 32, last};
+            var text = new byte[35];
+            text[0] = 'm';
+            for (int at = text.length - 1; at > 0; ) {
+                long left = 0;
+                for (int i = 0; i < parts.length; i++) {
+                    long dividend = left << 32 | (parts[i] & 0xffff_ffffL);
+                    parts[i] = dividend / FIVE_DIGITS;
+                    left = dividend % FIVE_DIGITS;
+                }
+                for (int end = Math.max(0, at - 5); at > end; left /= BASE)
+                    text[at--] = (byte) DIGITS.charAt((int) (left % BASE));
             }
-            return text.append('m').reverse().toString();
+            return text;
         }
     }
 
