@@ -1,6 +1,8 @@
 package meridian.client.post;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Queue;
 import java.util.SequencedSet;
 import meridian.protocol.port.Loop;
 
@@ -11,7 +13,9 @@ final class Departures {
 
     private final Loop loop;
     private final SequencedSet<Line> due = new LinkedHashSet<>();
+    private final Queue<Runnable> lastCalls = new ArrayDeque<>();
     private long nextNanos;
+    private boolean isPlanned;
 
     Departures(Loop loop) {
         this.loop = loop;
@@ -19,11 +23,23 @@ final class Departures {
     }
 
     void plan(Line line) {
-        if (due.isEmpty()) loop.after(Math.max(0, nextNanos - loop.nanoTime()), this::leave);
         due.add(line);
+        planLeaving();
+    }
+
+    void before(Runnable task) {
+        lastCalls.add(task);
+        planLeaving();
+    }
+
+    private void planLeaving() {
+        if (!isPlanned) loop.after(Math.max(0, nextNanos - loop.nanoTime()), this::leave);
+        isPlanned = true;
     }
 
     private void leave() {
+        while (!lastCalls.isEmpty()) lastCalls.remove().run();
+        isPlanned = false;
         nextNanos = loop.nanoTime() + GATHERING_NANOS;
         while (!due.isEmpty()) due.removeFirst().flush();
     }

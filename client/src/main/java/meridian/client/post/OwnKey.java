@@ -120,7 +120,8 @@ final class OwnKey {
             ByteBuffer plain = outgoing.clear().put(content).view();
             try {
                 sealing.init(Cipher.ENCRYPT_MODE, outward, nonce(number));
-                return new Parcel.Frame(number, new Bytes(sealing.doFinal(plain.array(), plain.arrayOffset(), plain.limit())));
+                return new Parcel.Frame(
+                        number, new Bytes(sealing.doFinal(plain.array(), plain.arrayOffset(), plain.limit())));
             } catch (GeneralSecurityException e) {
                 throw missing(e);
             }

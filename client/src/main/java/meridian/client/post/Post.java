@@ -134,6 +134,11 @@ public final class Post {
         correspondent(bank).tell(letter);
     }
 
+    /// Runs the task once, just before the next frames leave, so that what it sends leaves with them.
+    public void beforeDeparture(Runnable task) {
+        departures.before(task);
+    }
+
     private void offer(Peer from, Message message) {
         if (!(from instanceof Peer.Node relay)) return;
         if (message instanceof Carry carry) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import meridian.client.post.Letter;
 import meridian.client.post.Post;
@@ -233,6 +234,28 @@ class PostTest {
             payer.send(1, SECRET + "?");
             consortium.runFor(Duration.ofMillis(50));
         }
+    }
+
+    @Test
+    void whatIsSentJustBeforeADepartureSharesItsFrame() {
+        var consortium = small(1).start();
+        Clerk payer = clerk(consortium, 0);
+        Clerk payee = clerk(consortium, 1);
+        payer.send(1, "first");
+        consortium.await("a line", () -> !payee.heard.isEmpty());
+        var frames = new AtomicInteger();
+        consortium.network().tap((machine, message) -> {
+            if (machine.equals("gateway-1")
+                    && message instanceof Carry carry
+                    && carry.parcel().array()[0] == FRAME) frames.incrementAndGet();
+        });
+        payer.loop.post(() -> {
+            payer.post.tell(1, "early".getBytes(UTF_8));
+            payer.post.beforeDeparture(() -> payer.post.tell(1, "late".getBytes(UTF_8)));
+        });
+        consortium.await("both", () -> payee.heard.containsAll(Set.of("0: early", "0: late")));
+
+        assertEquals(1, frames.get());
     }
 
     @Test
