@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.replica.follower.Departure;
@@ -47,6 +48,7 @@ public final class AbandonedBranch {
                     FolderLock.FORMAT,
                     NewForms.FOLDER_MARK,
                     FourthRules.FOLDER_MARK,
+                    FifthRules.FOLDER_MARK,
                     "lost+found");
             return moveAside(
                     data,

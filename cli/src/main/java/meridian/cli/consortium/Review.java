@@ -7,10 +7,11 @@ import meridian.cli.cluster.Cluster;
 import meridian.protocol.act.Change;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.genesis.BankDescription;
-import meridian.protocol.genesis.Genesis;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
+import meridian.server.metrics.Build;
 
 /// Refuses to propose, approve or enact what harms a bank that does nothing wrong.
 final class Review {
@@ -26,7 +27,9 @@ final class Review {
                     + "; update the older of the two JDKs");
         }
         if (change instanceof Change.SetParameter(var parameter, var value)) parameter.checkProposed(value);
-        if (change instanceof Change.SwitchRules rules && rules.version() > Genesis.LATEST_RULES) {
+        if (change instanceof Change.SwitchRules rules && rules.version() > Build.THIS.rulesKnown()) {
+            if (rules.version() == FifthRules.VERSION)
+                throw new CommandFailure("version " + rules.version() + " of the rules is not released yet");
             Terminal.note("This build does not know version " + rules.version() + " of the rules. Its nodes stop at the"
                     + " switch, and no restart ceremony can pass that");
         }

@@ -37,6 +37,7 @@ import meridian.protocol.roster.Role;
 import meridian.protocol.roster.Roster;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.server.http.HttpSettings;
+import meridian.server.metrics.Build;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +139,13 @@ public final class BankFolder {
             throws IOException {
         Spellings spellings = opening.spellings();
         Genesis genesis = Genesis.found(
-                spellings.currency(), spellings.decimals(), opening.state(), parameters, founders, Ed25519.SCHEME);
+                Build.THIS.rulesKnown(),
+                spellings.currency(),
+                spellings.decimals(),
+                opening.state(),
+                parameters,
+                founders,
+                Ed25519.SCHEME);
         install(dir, genesis, opening.balances());
         return genesis;
     }

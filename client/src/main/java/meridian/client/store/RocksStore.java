@@ -15,7 +15,6 @@ import meridian.client.UnavailableException;
 import meridian.client.core.port.EarlyStore;
 import meridian.client.core.port.GatewayStore;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Roster;
@@ -162,10 +161,10 @@ public final class RocksStore implements GatewayStore, AutoCloseable {
     }
 
     @Override
-    public void markFourthRules() {
+    public void markRules(String mark) {
         writer.execute(() -> {
             try {
-                if (!Files.exists(folder.resolve(FourthRules.FOLDER_MARK))) lock.switchedToFourth();
+                if (!Files.exists(folder.resolve(mark))) lock.mark(mark);
             } catch (IOException e) {
                 LOG.log(Level.ERROR, "cannot bring " + folder + " to the new rules: " + e);
             }

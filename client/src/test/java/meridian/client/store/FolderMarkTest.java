@@ -34,7 +34,7 @@ class FolderMarkTest {
             for (boolean hasSwitched : new boolean[] {false, true, true}) {
                 try (var store = RocksStore.open(resources, data, Hash.ZERO, 0)) {
                     store.markSwitched();
-                    if (hasSwitched) store.markFourthRules();
+                    if (hasSwitched) store.markRules(FourthRules.FOLDER_MARK);
                 }
                 assertEquals(hasSwitched, Files.exists(data.resolve(FourthRules.FOLDER_MARK)));
             }

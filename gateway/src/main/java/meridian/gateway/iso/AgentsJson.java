@@ -18,7 +18,7 @@ public final class AgentsJson {
 
     public static ObjectNode write(AgentView view) {
         ObjectNode json = Json.object().put("time_ms", view.timeMillis());
-        if (view.cutOver() instanceof CutOver(long height, long timeMillis, var _))
+        if (view.cutOver() instanceof CutOver(long height, long timeMillis, var _, var _))
             json.putObject("cut_over").put("height", height).put("time_ms", timeMillis);
         else json.putNull("cut_over");
         json.putArray("entries")

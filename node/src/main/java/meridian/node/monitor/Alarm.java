@@ -3,6 +3,7 @@ package meridian.node.monitor;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.protocol.committee.Member;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Roster;
 import meridian.replica.catchup.CatchupStatus;
@@ -113,7 +114,7 @@ public record Alarm(Code code, String detail) {
         }
         RulesVersion rules = now.state().rules();
         int version = rules.at(now.executed().height());
-        if (version < RulesVersion.KNOWN) {
+        if (version < Genesis.LATEST_RULES) {
             String risk = switch (version) {
                 case 1 -> "a few banks can exhaust the nodes";
                 case 2 -> "a pacs.008 can be paid twice";
@@ -121,7 +122,7 @@ public record Alarm(Code code, String detail) {
             };
             String next = rules.version() > version
                     ? "version " + rules.version() + " begins at height " + rules.fromHeight()
-                    : "switch with 'meridian propose rules " + RulesVersion.KNOWN + "'";
+                    : "switch with 'meridian propose rules " + Genesis.LATEST_RULES + "'";
             alarms.add(new Alarm(
                     Code.OLD_RULES,
                     "the ledger is on version " + version + " of the rules, under which " + risk + "; " + next));

@@ -4,6 +4,7 @@ import java.time.LocalDate;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,17 @@ public record AgentView(AgentRegister register, @Nullable CutOver cutOver, long 
     /// The gate: the first block under version 4 of the rules, or null until the ledger is known to have switched.
     public @Nullable CutOver fourth() {
         return cutOver == null ? null : cutOver.fourth();
+    }
+
+    /// The same for version 5.
+    public CutOver.@Nullable Fifth fifth() {
+        return cutOver == null ? null : cutOver.fifth();
+    }
+
+    /// What an opening must name.
+    public long branch() {
+        CutOver.Fifth fifth = fifth();
+        return fifth == null ? BatchHeader.NO_BRANCH : fifth.branch().id();
     }
 
     /// The last settlement date on which no later register can name another bank than this one does.

@@ -32,9 +32,15 @@ public final class Batch implements Writable, BankOperations {
         this.hash = header.hashWith(signature);
     }
 
-    /// An opening of this release: see [BatchHeader#isEarlierOpening].
+    /// An opening for a ledger before version 5 of the rules.
     public static Batch opening(SigningDomain domain, Signer signer, int bank, Hash previousOpening, Hash nonce) {
-        var header = BatchHeader.opening(bank, signer.key(), previousOpening, BatchHeader.marked(nonce));
+        return opening(domain, signer, bank, previousOpening, nonce, BatchHeader.NO_BRANCH);
+    }
+
+    /// An opening of this release: see [BatchHeader#opensBeside].
+    public static Batch opening(
+            SigningDomain domain, Signer signer, int bank, Hash previousOpening, Hash nonce, long branch) {
+        var header = BatchHeader.opening(bank, signer.key(), previousOpening, BatchHeader.marked(nonce, branch));
         return new Batch(header, domain.sign(signer, header), new byte[0]);
     }
 

@@ -17,8 +17,9 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
     private static final long MARK_HIGH = 0x6d6572696469616eL;
 
     private static final long MARK_LOW = 0x6f70656e696e6734L;
-    /// The letters `rules4`.
-    private static final long FOURTH_MARK = 0x72756c657334L;
+
+    /// The letters `rules4`, which an opening names for its branch before version 5 of the rules.
+    public static final long NO_BRANCH = 0x72756c657334L;
 
     public BatchHeader {
         MalformedException.require((sequence == 0) == (count == 0), "only an opening batch has no operations");
@@ -38,13 +39,14 @@ public record BatchHeader(int bank, PublicKey key, long sequence, Hash predecess
         return isOpening() && (operationsRoot.c() != MARK_HIGH || operationsRoot.d() != MARK_LOW);
     }
 
-    /// The same for a release before 5.0.0, and version 4 of the rules.
-    public boolean isOpeningBeforeFourthRules() {
-        return isEarlierOpening() || (isOpening() && operationsRoot.b() != FOURTH_MARK);
+    /// Whether this is an opening that does not name the branch. From version 4 of the rules none such applies, which
+    /// shuts out earlier releases, and from version 5 the openings that a ceremony has voided.
+    public boolean opensBeside(long branch) {
+        return isEarlierOpening() || (isOpening() && operationsRoot.b() != branch);
     }
 
-    static Hash marked(Hash nonce) {
-        return new Hash(nonce.a() ^ nonce.b() ^ nonce.c() ^ nonce.d(), FOURTH_MARK, MARK_HIGH, MARK_LOW);
+    static Hash marked(Hash nonce, long branch) {
+        return new Hash(nonce.a() ^ nonce.b() ^ nonce.c() ^ nonce.d(), branch, MARK_HIGH, MARK_LOW);
     }
 
     /// The hash that names the batch. It covers the signature, so that no relay can spoil one unnoticed.

@@ -1,6 +1,7 @@
 package meridian.protocol.genesis;
 
-/// The gate. Until the ledger has switched to [#VERSION], a process sends, stores and executes only what release 4.0.0
+/// The gate before [FifthRules]. Until the ledger has switched to [#VERSION], a process sends, stores and executes only
+/// what release 4.0.0
 /// can follow, so the two run side by side and any process can go back.
 ///
 /// A node asks `MembershipState.hasFourthRules()`, and a gateway `AgentView.fourth()`. Every tag is always read.

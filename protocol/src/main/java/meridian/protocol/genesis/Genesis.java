@@ -93,9 +93,21 @@ public final class Genesis implements Writable {
             Parameters parameters,
             List<SignedDescription> banks,
             SignatureScheme scheme) {
+        return found(LATEST_RULES, currency, decimals, opening, parameters, banks, scheme);
+    }
+
+    /// The same on this version of the rules.
+    public static Genesis found(
+            int rulesVersion,
+            String currency,
+            int decimals,
+            OpeningState opening,
+            Parameters parameters,
+            List<SignedDescription> banks,
+            SignatureScheme scheme) {
         Roster.requireRoomFor(banks.size());
         var founders = banks.stream().map(bank -> bank.verified(scheme)).toList();
-        var genesis = new Genesis(LATEST_FORMAT, LATEST_RULES, currency, decimals, opening, parameters, founders);
+        var genesis = new Genesis(LATEST_FORMAT, rulesVersion, currency, decimals, opening, parameters, founders);
         genesis.roster.requireFewGovernors();
         if (founders.stream().anyMatch(bank -> !bank.charter().equals(Charter.EQUAL)))
             genesis.roster.requireQuotasToFit();

@@ -13,6 +13,7 @@ import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -39,6 +40,11 @@ public record Receipt(OperationProof proof, Anchor anchor, List<Handover> handov
 
     public int index() {
         return proof.index();
+    }
+
+    /// The version of the rules that held, and the branch. Null before version 5.
+    public @Nullable RulesStamp stamp() {
+        return proof.batch().summary().stamp();
     }
 
     /// The same without the handovers that a [Verifier] in this epoch has checked.
@@ -95,6 +101,8 @@ public record Receipt(OperationProof proof, Anchor anchor, List<Handover> handov
         spelling.put(json.put("bank", spelling.bank(proof.bank())), operation());
         json.put("status", outcome().status());
         if (outcome().isDecline()) json.put("reason", outcome().reason());
+        RulesStamp stamp = stamp();
+        if (stamp != null) json.put("rules_version", stamp.version());
         return ProofFile.end(json.put("index", index()), proof, anchor, handovers);
     }
 

@@ -165,7 +165,8 @@ final class BlockExecution {
         var summary = new ResultsSummary(
                 new TreeRoot(results.size(), batchTree.root()),
                 new TreeRoot(extended.size(), new Merkle(heads).root()),
-                bankNames);
+                bankNames,
+                state.membership().stamp());
         return new Sealed(summary, batchTree, new FeedResults(effects, List.copyOf(extended)));
     }
 

@@ -8,8 +8,10 @@ import meridian.protocol.act.Moment;
 import meridian.protocol.act.Proposal;
 import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Committee;
@@ -18,10 +20,12 @@ import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.proof.BankState;
+import meridian.protocol.proof.RulesStamp;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.DayCalendar;
 import meridian.protocol.roster.Roster;
@@ -69,27 +73,51 @@ public final class MembershipState implements Writable {
         return agents != null;
     }
 
-    /// The gate: whether the ledger has switched to the [FourthRules]. Until then a node sends and stores only what the
-    /// release before can read. It turns true with the last block of an epoch.
+    /// The same for the [FourthRules].
     public boolean hasFourthRules() {
         return rules().hasFourthRules();
     }
 
-    /// Whether the block at this height, on this state, is the first with the forms of version 3 or 4.
-    public boolean switchesAt(long height) {
-        int version = rules().at(height);
-        return (!hasNewForms() && NewForms.holdUnder(version)) || (!hasFourthRules() && FourthRules.holdUnder(version));
+    /// The gate: whether the ledger has switched to the [FifthRules]. Until then a node sends and stores only what the
+    /// release before can read. It turns true with the last block of an epoch.
+    public boolean hasFifthRules() {
+        return rules().hasFifthRules();
     }
 
-    /// Whether a batch's key is in force, and it is no opening of a gateway that the switch has shut out.
+    /// Null until the state [#hasFifthRules].
+    public CutOver.@Nullable Fifth fifth() {
+        return agents == null ? null : agents.cutOver().fifth();
+    }
+
+    /// What an opening must name.
+    public long branch() {
+        CutOver.Fifth fifth = fifth();
+        return fifth == null ? BatchHeader.NO_BRANCH : fifth.branch().id();
+    }
+
+    /// For the results of the block that has led to this state. Null until the state [#hasFifthRules].
+    public @Nullable RulesStamp stamp() {
+        return hasFifthRules() ? new RulesStamp(rules().before(), branch()) : null;
+    }
+
+    /// Whether the block at this height, on this state, is the first with the forms of version 3, 4 or 5.
+    public boolean switchesAt(long height) {
+        int version = rules().at(height);
+        return (!hasNewForms() && NewForms.holdUnder(version))
+                || (!hasFourthRules() && FourthRules.holdUnder(version))
+                || (!hasFifthRules() && FifthRules.holdUnder(version));
+    }
+
+    /// Whether a batch's key is in force, and it is no opening of a gateway that a switch has shut out, nor one of
+    /// another branch.
     public boolean admits(Batch batch) {
         return roster.mayPay(batch.bank(), batch.header().key())
                 && !(hasNewForms() && batch.header().isEarlierOpening())
-                && !(hasFourthRules() && batch.header().isOpeningBeforeFourthRules());
+                && !(hasFourthRules() && batch.header().opensBeside(branch()));
     }
 
     /// Where a bank's next batch must apply. The switch closes every chain, since the state cannot tell which release
-    /// has opened it.
+    /// has opened it. So does a restart from version 5 on, since voided batches may follow the head.
     public ChainHead headOf(BankState bank) {
         return agents != null && bank.lastResultHeight() <= agents.cutOver().latestHeight()
                 ? bank.head().closed()
@@ -117,6 +145,7 @@ public final class MembershipState implements Writable {
         boolean switches = switchesAt(block.height());
         MembershipState state = switches ? switched(new Moment(block.height(), block.timeMillis())) : this;
         for (Bytes act : block.acts()) state = state.afterOrUnchanged(act, block, block.version());
+        if (switches || block.view() == Act.Restart.VIEW) state = state.onBranchOf(block);
         return switches || block.followsVersionOne() ? state.withEpochEndedBy(block) : state;
     }
 
@@ -134,17 +163,26 @@ public final class MembershipState implements Writable {
         RulesVersion rules = rules().begunAt(now.height());
         var begun = new MembershipRecords(
                 records.answerable(),
-                rules.hasFourthRules()
+                rules.hasFourthRules() && !hasFourthRules()
                         ? RetiredKeys.withListed(records.allowances(), enactments(), roster)
                         : records.allowances(),
                 records.executed(),
                 rules,
                 enactments());
-        var cutOver = new CutOver(now.height(), now.timeMillis());
-        AgentRecords next = agents == null ? new AgentRecords(cutOver, AgentRegister.founding(roster)) : agents;
-        if (begun.rules().hasFourthRules())
-            next = new AgentRecords(next.cutOver().withFourth(cutOver), next.register());
-        return new MembershipState(domain, roster, begun, next);
+        var here = new CutOver(now.height(), now.timeMillis());
+        CutOver all = agents == null ? here : agents.cutOver();
+        if (rules.hasFourthRules() && !hasFourthRules()) all = all.withFourth(here);
+        if (rules.hasFifthRules())
+            all = all.withFifth(new CutOver.Fifth(now.height(), now.timeMillis(), CurrentBranch.FOUNDING));
+        AgentRegister register = agents == null ? AgentRegister.founding(roster) : agents.register();
+        return new MembershipState(domain, roster, begun, new AgentRecords(all, register));
+    }
+
+    private MembershipState onBranchOf(BlockHeader block) {
+        CutOver.Fifth fifth = fifth();
+        if (agents == null || fifth == null) return this;
+        CutOver next = agents.cutOver().withFifth(fifth.on(CurrentBranch.begunBy(block.height(), block.hash())));
+        return new MembershipState(domain, roster, records, new AgentRecords(next, agents.register()));
     }
 
     /// A block of release 1.0.0 that was under way at an upgrade to 2.0.0 was run by the latter, which read more acts.

@@ -3,6 +3,7 @@ package meridian.replica.membership;
 import static meridian.protocol.wire.MalformedException.require;
 
 import meridian.protocol.act.Change;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NewForms;
@@ -13,7 +14,7 @@ import meridian.protocol.wire.Writer;
 /// Which version of the execution rules holds at which height: `before` below `fromHeight`, and `version` from there.
 public record RulesVersion(int before, int version, long fromHeight) implements Writable {
     /// The highest version that this build can execute.
-    public static final int KNOWN = Genesis.LATEST_RULES;
+    public static final int KNOWN = FifthRules.VERSION;
 
     /// Stops execution, and so all signing, where going on would mean guessing at the rules.
     public static final class UnknownException extends IllegalStateException {
@@ -38,6 +39,10 @@ public record RulesVersion(int before, int version, long fromHeight) implements 
 
     boolean hasFourthRules() {
         return FourthRules.holdUnder(before);
+    }
+
+    boolean hasFifthRules() {
+        return FifthRules.holdUnder(before);
     }
 
     RulesVersion begunAt(long height) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Spine {
     private final Headers headers = new Headers();
     private final Feeds feeds;
-    private final Changes bankNames = new Changes();
+    private final Changes tails = new Changes();
     private final Changes times = new Changes();
     private final Changes firstHistory = new Changes();
     private final Column signerCounts = new Column();
@@ -44,7 +44,7 @@ final class Spine {
         if (history == null) firstHistory.write(out, results.history().encoded());
         history = results.history();
         headers.write(out, stored.header());
-        bankNames.write(out, results.summary().bankNames().encoded());
+        tails.write(out, results.summary().tail().encoded());
         feeds.write(out, stored.batches(), results);
         // Nearly always the block's own time, and no committee.
         times.write(
@@ -77,10 +77,11 @@ final class Spine {
             resultHashes.add(read.resultHash());
         }
         BlockHeader header = headers.read(in, batchHashes);
-        TreeRoot names = Reader.decode(bankNames.read(in), TreeRoot::read);
-        Feeds.Read fed = feeds.read(in, header.height(), batches, ofBatches, names.leaves());
-        var summary = new ResultsSummary(
-                new TreeRoot(reads.size(), Merkle.of(resultHashes).root()), fed.tree(), names);
+        var tail = Reader.decode(tails.read(in), ResultsSummary.Tail::read);
+        Feeds.Read fed = feeds.read(
+                in, header.height(), batches, ofBatches, tail.bankNames().leaves());
+        var summary = ResultsSummary.of(
+                new TreeRoot(reads.size(), Merkle.of(resultHashes).root()), fed.tree(), tail);
         var rest = new Reader(times.read(in));
         var commit = new Commit(
                 header.epoch(),

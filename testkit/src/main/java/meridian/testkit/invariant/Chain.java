@@ -10,13 +10,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import meridian.protocol.act.Act;
 import meridian.protocol.act.Enactment;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.crypto.Hash;
@@ -27,6 +31,7 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.AccountState;
+import meridian.protocol.proof.RulesStamp;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.replica.ledger.ExecutedBlock;
@@ -46,10 +51,11 @@ public final class Chain {
     private final SigningDomain domain;
     private final Ledger ledger;
     private final ReferenceLedger model;
-    /// The banks that have not opened since a switch to version 3 or 4 of the rules.
+    /// The banks that have not opened since a switch to version 3 or later, or since a restart under version 5.
     private final Set<Integer> closed = new HashSet<>();
 
     private int rulesVersion;
+    private long branch;
     private final BiConsumer<Integer, Placement> placed;
     private final List<Commit> commits = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
@@ -67,6 +73,7 @@ public final class Chain {
         this.domain = domain;
         this.ledger = ledger;
         this.rulesVersion = membership().rules().at(0);
+        this.branch = rulesVersion >= 5 ? CurrentBranch.FOUNDING.id() : BatchHeader.NO_BRANCH;
         this.model = new ReferenceLedger(opening, roster(), membership().rules().at(1), domain);
         this.placed = placed;
         commits.add(ledger.commit());
@@ -173,7 +180,14 @@ public final class Chain {
         RIGHT_RESULTS.require(actual.equals(expected), () -> block + " gave " + actual + ", not " + expected);
         compareState(named);
         int version = membership().rules().at(block.height());
-        if (version > rulesVersion && version >= 3) closed.addAll(heads.keySet());
+        boolean branches =
+                version >= 5 && (version > rulesVersion || block.header().view() == Act.Restart.VIEW);
+        if (branches || (version > rulesVersion && version >= 3)) closed.addAll(heads.keySet());
+        if (branches) branch = block.hash().a();
+        RulesStamp stamp = executed.results().summary().stamp();
+        RIGHT_RESULTS.require(
+                Objects.equals(stamp, version >= 5 ? new RulesStamp(version, branch) : null),
+                () -> block + " has " + stamp);
         rulesVersion = version;
         if (!block.header().acts().isEmpty()) noteActs(before);
     }
@@ -196,7 +210,7 @@ public final class Chain {
                 && (opens || (head.batches > 0 && batch.header().sequence() == head.batches + 1));
         if (rulesVersion >= 3 && (opens ? batch.header().isEarlierOpening() : closed.contains(batch.bank())))
             return false;
-        if (rulesVersion >= 4 && batch.header().isOpeningBeforeFourthRules()) return false;
+        if (rulesVersion >= 4 && batch.header().opensBeside(branch)) return false;
         if (follows) closed.remove(batch.bank());
         if (follows)
             heads.put(batch.bank(), new Head(head.batches + 1, batch.hash(), opens ? batch.hash() : head.opening));

@@ -159,7 +159,13 @@ public final class Workbench {
 
     public Batch opening(int bank) {
         var nonce = new Hash(random.nextLong(), random.nextLong(), 0, 0);
-        return advance(Batch.opening(domain, payer(bank), bank, heads.get(bank).opening(), nonce));
+        return advance(Batch.opening(
+                domain,
+                payer(bank),
+                bank,
+                heads.get(bank).opening(),
+                nonce,
+                ledger.membership().branch()));
     }
 
     /// The block of the next height. One with acts has a header of the latest version, which admits them all.

@@ -79,7 +79,7 @@ final class SimIndex implements GatewayStore {
     }
 
     @Override
-    public void markFourthRules() {
+    public void markRules(String mark) {
         // Likewise.
     }
 

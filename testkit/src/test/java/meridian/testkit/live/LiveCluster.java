@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import meridian.cli.cluster.BankTokens;
 import meridian.cli.cluster.Cluster;
@@ -36,6 +37,8 @@ public final class LiveCluster implements AutoCloseable {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
+    private final Map<String, String> environment;
+
     public record Reply(int code, JsonNode json) {
         public String text(String field) {
             return json.path(field).asString("");
@@ -50,6 +53,12 @@ public final class LiveCluster implements AutoCloseable {
     }
 
     private LiveCluster(Path dir, String up) throws IOException, InterruptedException {
+        this(dir, up, Map.of());
+    }
+
+    /// Every command on it, and so every process, has these variables.
+    LiveCluster(Path dir, String up, Map<String, String> environment) throws IOException, InterruptedException {
+        this.environment = environment;
         run(dir, up).succeeded();
         cluster = Cluster.open(dir);
     }
@@ -82,11 +91,11 @@ public final class LiveCluster implements AutoCloseable {
         return run(cluster.dir(), words, more);
     }
 
-    private static Result run(Path dir, String words, Object... more) throws IOException, InterruptedException {
+    private Result run(Path dir, String words, Object... more) throws IOException, InterruptedException {
         var arguments = new ArrayList<Object>(List.of(words.split(" ", -1)));
         arguments.addAll(List.of(more));
         arguments.addAll(List.of("--dir", dir));
-        return Launcher.run(arguments.toArray());
+        return Launcher.runWith(environment, arguments.toArray());
     }
 
     public void kill(String... names) throws InterruptedException {

@@ -15,6 +15,7 @@ import meridian.cli.cluster.ClusterFile.Entry;
 import meridian.cli.cluster.ClusterHttp;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
+import meridian.replica.membership.RulesVersion;
 import meridian.server.metrics.Build;
 import meridian.testkit.live.Launcher.Result;
 import org.junit.jupiter.api.AfterAll;
@@ -28,7 +29,7 @@ import tools.jackson.databind.JsonNode;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 class SteeringTest {
-    private static final int UNKNOWN_RULES = Genesis.LATEST_RULES + 1;
+    private static final int UNKNOWN_RULES = RulesVersion.KNOWN + 1;
 
     private Path root;
     private LiveCluster ledger;

@@ -40,13 +40,14 @@ import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.Switch;
 import meridian.testkit.simulation.Traffic;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// The switches to versions 3 and 4 of the rules, as banks and their gateways meet them.
+/// The switches to versions 3, 4 and 5 of the rules, as banks and their gateways meet them.
 class RulesSwitchTest {
     private static final AgentKey AGENT = AgentKey.member("GBDSC", "200000");
 
@@ -56,7 +57,17 @@ class RulesSwitchTest {
     private int target = 3;
 
     @ParameterizedTest
-    @CsvSource({"1, 3, 1, 50", "2, 3, 1, 50", "2, 3, 3, 200", "2, 4, 1, 50", "3, 4, 1, 50", "3, 4, 3, 200"})
+    @CsvSource({
+        "1, 3, 1, 50",
+        "2, 3, 1, 50",
+        "2, 3, 3, 200",
+        "2, 4, 1, 50",
+        "3, 4, 1, 50",
+        "3, 4, 3, 200",
+        "3, 5, 1, 50",
+        "4, 5, 1, 50",
+        "4, 5, 3, 200"
+    })
     void upgradedWritersPayThroughTheSwitchAndStayWriters(int rules, int next, int sites, long longestMillis) {
         target = next;
         consortium = Simulation.withSeed(2)
@@ -155,8 +166,23 @@ class RulesSwitchTest {
         Plots.assertServes(consortium);
     }
 
+    @Test
+    void theThirdSwitchKeepsTheSecondsCutOver() {
+        foundBelow(4);
+        awaitCutOver(scheduleSwitch(10));
+        CutOver fourth = view().fourth();
+
+        target = 5;
+        long height = scheduleSwitch(10);
+        awaitCutOver(height);
+
+        assertEquals(fourth, view().fourth());
+        assertEquals(consortium.chain().blockAt(height).hash().a(), view().branch());
+        Plots.assertServes(consortium);
+    }
+
     @ParameterizedTest
-    @CsvSource({"3", "4"})
+    @CsvSource({"3", "4", "5"})
     void anEarlierGatewayPaysUntilTheSwitchAndNeverAfterIt(int to) {
         foundBelow(to);
         RogueGateway earlier = consortium.turnRogue(consortium.bank(2));
@@ -168,12 +194,14 @@ class RulesSwitchTest {
 
         assertFalse(applies(earlier, transferOf(earlier)));
         assertFalse(applies(earlier, earlierOpening(earlier)));
-        assertTrue(applies(earlier, Batch.opening(consortium.domain(), earlier.key(), 2, head().opening(), Hash.ZERO)));
+        long branch = consortium.chain().membership().branch();
+        assertTrue(applies(
+                earlier, Batch.opening(consortium.domain(), earlier.key(), 2, head().opening(), Hash.ZERO, branch)));
         assertTrue(applies(earlier, transferOf(earlier)));
     }
 
     @ParameterizedTest
-    @CsvSource({"3", "4"})
+    @CsvSource({"3", "4", "5"})
     void anUpgradedSpareTakesOverAtOnceFromAWriterThatCannotOpenAgain(int to) {
         foundBelow(to);
         SimBank bank = consortium.bank(0);
@@ -254,7 +282,7 @@ class RulesSwitchTest {
                 .operationsRoot();
         var nonce = target == 3
                 ? new Hash(1, 2, 3, consortium.height())
-                : new Hash(1, consortium.height(), marked.c(), marked.d());
+                : new Hash(consortium.height(), target == 4 ? 1 : marked.b(), marked.c(), marked.d());
         var header = BatchHeader.opening(2, gateway.key().key(), head().opening(), nonce);
         var signature = consortium.domain().sign(gateway.key(), header);
         return new Batch.Fields(2, header.key(), 0, header.predecessor(), 0, nonce.encoded(), signature).hashed();
@@ -294,7 +322,7 @@ class RulesSwitchTest {
     }
 
     private @Nullable CutOver cutOverIn(AgentView view) {
-        return target == 3 ? view.cutOver() : view.fourth();
+        return Switch.values()[target - 3].partOf(view.cutOver());
     }
 
     private Optional<String> offer(Change change) {

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import meridian.client.Await;
 import meridian.gateway.iso.Verdict;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -23,6 +24,9 @@ import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A ceremony voids a payment together with its payee's reservation. As in [VoidedBatchesTest], the two branches are
 /// two
@@ -33,8 +37,8 @@ class VoidedReservationTest {
     private static final int ACCOUNT = 20;
     private static final Pattern STAMP = Pattern.compile("(?<=<CreDtTm>)[^<]+");
 
-    private final Correspondents abandoned = new Correspondents();
-    private final Correspondents restarted = new Correspondents();
+    private Correspondents abandoned = new Correspondents();
+    private Correspondents restarted = new Correspondents();
     private final Offer second = Correspondents.offerOf(AMOUNT);
     private final Offer first = new Offer(RIVAL, second.id());
 
@@ -61,6 +65,39 @@ class VoidedReservationTest {
         ExpectedFailure.promise(() -> assertEquals(0, credited, "the payee is credited twice"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5})
+    void underVersionFiveThePayeeIsCreditedOnce(int foundedOn) {
+        abandoned = new Correspondents(foundedOn);
+        restarted = new Correspondents(foundedOn);
+        if (foundedOn < 5) List.of(abandoned, restarted).forEach(each -> Plots.switchRules(each.consortium, 5));
+        List<ClientMessage.Submit> voided = payInAVoidedBlock();
+        holdTheCeremony();
+        long before = payeesBalance();
+        assertEquals(second, restarted.paid(AMOUNT));
+
+        assertEquals(0, creditOf(voided));
+        assertEquals(before + AMOUNT, payeesBalance());
+    }
+
+    /// It follows the last opening that was kept, so it would open the closed chain again.
+    @ParameterizedTest
+    @CsvSource({"4, true", "5, false"})
+    void aVoidedOpeningAppliesAgainOnlyBeforeVersionFive(int rules, boolean applies) {
+        abandoned = new Correspondents(rules);
+        restarted = new Correspondents(rules);
+        List.of(abandoned, restarted).forEach(each -> each.consortium.runFor(ofSeconds(2)));
+        List<ClientMessage.Submit> voided = rivalsBatches();
+        abandoned.restart(abandoned.consortium.bank(RIVAL).gateway());
+        assertTrue(voided.getFirst().batch().header().isOpening());
+        holdTheCeremony();
+
+        creditOf(voided);
+
+        Hash opening = restarted.consortium.chain().headOf(RIVAL).opening();
+        assertEquals(applies, opening.equals(voided.getFirst().batch().hash()));
+    }
+
     /// The first payer's gateway stays down.
     private void holdTheCeremony() {
         Consortium consortium = restarted.consortium;
@@ -80,18 +117,24 @@ class VoidedReservationTest {
     /// Its deadline outlasts the ceremony.
     private List<ClientMessage.Submit> payInAVoidedBlock() {
         List.of(abandoned, restarted).forEach(each -> each.consortium.runFor(ofSeconds(2)));
-        var batches = new ArrayList<ClientMessage.Submit>();
-        abandoned.consortium.network().tap((_, message) -> {
-            if (message instanceof ClientMessage.Submit submit
-                    && submit.batch().header().bank() == RIVAL
-                    && !batches.contains(submit)) batches.add(submit);
-        });
+        List<ClientMessage.Submit> batches = rivalsBatches();
         String xml = STAMP.matcher(abandoned.systems.pacs009(first, PAYEE, AMOUNT))
                 .replaceFirst(
                         stamp -> Instant.parse(stamp.group()).plusSeconds(50).toString());
         abandoned.systems.standBy(abandoned.payee);
         assertEquals(
                 Verdict.PAID, abandoned.send(abandoned.consortium.bank(RIVAL).gateway(), first, xml));
+        return batches;
+    }
+
+    /// Fills with those that it sends from now on.
+    private List<ClientMessage.Submit> rivalsBatches() {
+        var batches = new ArrayList<ClientMessage.Submit>();
+        abandoned.consortium.network().tap((_, message) -> {
+            if (message instanceof ClientMessage.Submit submit
+                    && submit.batch().header().bank() == RIVAL
+                    && !batches.contains(submit)) batches.add(submit);
+        });
         return batches;
     }
 

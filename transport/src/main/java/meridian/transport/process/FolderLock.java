@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,8 @@ public final class FolderLock implements AutoCloseable {
     /// The empty file that marks a folder which a restore has not finished filling.
     public static final String UNFINISHED_RESTORE = "restore-unfinished";
 
-    private static final Set<String> KNOWN_FORMATS =
-            Set.of("format-1", "format-2", FORMAT, NewForms.FOLDER_MARK, FourthRules.FOLDER_MARK);
+    private static final Set<String> KNOWN_FORMATS = Set.of(
+            "format-1", "format-2", FORMAT, NewForms.FOLDER_MARK, FourthRules.FOLDER_MARK, FifthRules.FOLDER_MARK);
 
     /// Closing any channel to a file drops the process's lock on it, so a second attempt from this JVM must be
     /// refused before it opens one.
@@ -128,12 +129,8 @@ public final class FolderLock implements AutoCloseable {
         mark(NewForms.FOLDER_MARK);
     }
 
-    /// The same, once the ledger has the [FourthRules].
-    public void switchedToFourth() throws IOException {
-        mark(FourthRules.FOLDER_MARK);
-    }
-
-    private void mark(String format) throws IOException {
+    /// The same with the mark of the [FourthRules] or the [FifthRules].
+    public void mark(String format) throws IOException {
         try (var marker = FileChannel.open(file.resolveSibling(format), CREATE, WRITE);
                 var folder = FileChannel.open(file.getParent())) {
             marker.force(true);
@@ -150,7 +147,7 @@ public final class FolderLock implements AutoCloseable {
                 throw new StartupException(
                         "newer_data",
                         folder + " has " + marker.getFileName() + ", and this release reads up to "
-                                + FourthRules.FOLDER_MARK);
+                                + FifthRules.FOLDER_MARK);
             }
         }
     }

@@ -24,8 +24,8 @@ public interface GatewayStore {
     /// Marks the folder, in the background, as that of a ledger which has switched. Earlier releases then keep out.
     void markSwitched();
 
-    /// The same at the switch to version 4 of the rules.
-    void markFourthRules();
+    /// The same with the mark of a later version of the rules.
+    void markRules(String mark);
 
     /// The first record of an id, seeing every addition whose future has completed.
     ///

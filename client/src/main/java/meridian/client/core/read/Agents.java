@@ -8,6 +8,8 @@ import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.genesis.FifthRules;
+import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.message.Finding;
 import meridian.protocol.message.Question;
@@ -37,7 +39,8 @@ public final class Agents {
         this.changed = changed;
         view = AgentView.of(environment.genesis());
         if (view.cutOver() != null) switched();
-        if (view.fourth() != null) environment.store().markFourthRules();
+        if (view.fourth() != null) environment.store().markRules(FourthRules.FOLDER_MARK);
+        if (view.fifth() != null) environment.store().markRules(FifthRules.FOLDER_MARK);
     }
 
     /// For any thread.
@@ -58,6 +61,10 @@ public final class Agents {
     /// The same for the switch to version 4.
     boolean isBeforeFourthRules(long height) {
         return view.fourth() == null && height <= provenHeight;
+    }
+
+    boolean isProvenAt(long height) {
+        return height <= provenHeight;
     }
 
     /// A restart ceremony may have voided entries, or the switch itself.
@@ -115,7 +122,8 @@ public final class Agents {
     }
 
     private void adopt(Hash state, Commit commit, AgentView next) {
-        if (view.fourth() == null && next.fourth() != null) environment.store().markFourthRules();
+        if (view.fourth() == null && next.fourth() != null) environment.store().markRules(FourthRules.FOLDER_MARK);
+        if (view.fifth() == null && next.fifth() != null) environment.store().markRules(FifthRules.FOLDER_MARK);
         membership = state;
         provenHeight = commit.height();
         view = next.with(view.day());

@@ -6,13 +6,16 @@ import meridian.client.core.failover.Letter;
 import meridian.client.core.port.GatewayStore.Marker;
 import meridian.client.core.trust.Certificates;
 import meridian.client.core.write.Tenure;
+import meridian.protocol.agent.CurrentBranch;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.proof.Handover;
 import org.jspecify.annotations.Nullable;
 
-/// A gateway's part in a switch to version 3 or 4 of the rules, which closes every bank's chain. Only this release can
-/// open one again, so an earlier one pays nothing more. Nor may it by way of this one.
+/// A gateway's part in a switch of the rules, which closes every bank's chain. Only this release can
+/// open one again, so an earlier one pays nothing more. Nor may it by way of this one. From version 5 a restart
+/// ceremony closes the chains too.
 public final class Switchover {
     private final Certificates certificates;
     private final Tenure tenure;
@@ -21,11 +24,17 @@ public final class Switchover {
     /// This gateway's last opening that is known to be closed by the switch, whenever that comes.
     private @Nullable Hash earlyOpening;
 
+    private @Nullable Guess guess;
+
+    /// It stands until the view is as new, or a ceremony may have voided it.
+    private record Guess(CurrentBranch branch, long restartHeight) {}
+
     public Switchover(Certificates certificates, Tenure tenure, Rosters rosters, Agents agents) {
         this.certificates = certificates;
         this.tenure = tenure;
         this.rosters = rosters;
         this.agents = agents;
+        tenure.openOn(agents.view().branch());
         reviewHorizon();
     }
 
@@ -33,13 +42,36 @@ public final class Switchover {
     /// not wait three round trips for the proof. A wrong guess costs one opening. It also puts it ahead of its
     /// spares.
     public void committeeChanged(Committee previous, Committee next) {
-        if (agents.view().fourth() != null) return;
         boolean isSame = Set.copyOf(previous.members()).equals(Set.copyOf(next.members()));
+        if (agents.view().fourth() != null) {
+            if (isSame) guessBranch(previous);
+            return;
+        }
         if (isSame && tenure.state() == GatewayState.WRITING) reopenIfClosedAt(next.firstHeight() - 1);
         rosters.poll();
     }
 
+    /// The switch to version 5 begins a branch, which the handover names.
+    private void guessBranch(Committee ended) {
+        Handover handover = certificates.epochs().endOf(ended.epoch());
+        if (handover == null || certificates.epochs().wasRestartedSince(ended.epoch())) return;
+        guess = new Guess(
+                CurrentBranch.begunBy(handover.last().height(), handover.last().block()), certificates.restartHeight());
+        tenure.openOn(branch());
+        if (tenure.state() == GatewayState.WRITING)
+            reopenIfClosedAt(handover.last().height());
+        rosters.poll();
+    }
+
+    private long branch() {
+        if (guess != null
+                && (guess.restartHeight != certificates.restartHeight() || agents.isProvenAt(guess.branch.height())))
+            guess = null;
+        return guess == null ? agents.view().branch() : guess.branch.id();
+    }
+
     public void review() {
+        tenure.openOn(branch());
         reviewHorizon();
         CutOver cutOver = agents.view().cutOver();
         if (cutOver != null) reopenIfClosedAt(cutOver.latestHeight());

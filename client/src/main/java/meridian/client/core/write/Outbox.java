@@ -187,10 +187,10 @@ public final class Outbox {
     }
 
     /// Sends this life's opening, and returns its hash.
-    Hash open(Hash previousOpening) {
+    Hash open(Hash previousOpening, long branch) {
         var random = environment.random();
         var nonce = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
-        var opening = Batch.opening(domain, signer, environment.bank(), previousOpening, nonce);
+        var opening = Batch.opening(domain, signer, environment.bank(), previousOpening, nonce, branch);
         send(new Parcel(0, loop.nanoTime()), opening);
         return opening.hash();
     }

@@ -24,6 +24,7 @@ import meridian.client.core.write.Phase.Following;
 import meridian.client.core.write.Phase.Opening;
 import meridian.client.core.write.Phase.Preparing;
 import meridian.client.core.write.Phase.Writing;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.chain.ChainHead;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
@@ -93,6 +94,7 @@ public final class Tenure implements BankChain.Listener {
     private Outbox outbox;
 
     private boolean knowsOfAnother;
+    private long branch = BatchHeader.NO_BRANCH;
 
     public Tenure(
             Environment environment,
@@ -227,6 +229,15 @@ public final class Tenure implements BankChain.Listener {
         if (!isOpening()) enter(new Preparing(false));
         open();
         return true;
+    }
+
+    /// Openings name this branch from now on. One that is under way on another can no longer apply, and is replaced.
+    public void openOn(long proven) {
+        if (proven == branch) return;
+        branch = proven;
+        if (!(phase instanceof Opening)) return;
+        enter(new Preparing(insists()));
+        open();
     }
 
     /// A writer has answered, and takes this gateway's calls on a new line.
@@ -395,7 +406,7 @@ public final class Tenure implements BankChain.Listener {
         if (!signer.isAvailable()) return;
         listener.opens();
         try {
-            phase = new Opening(outbox.open(chain.marker().head().opening()), insists());
+            phase = new Opening(outbox.open(chain.marker().head().opening(), branch), insists());
         } catch (KeyUnavailableException _) {
             // It is still preparing, and tries again once the device is back.
         }

@@ -41,9 +41,10 @@ final class CeremonyRun {
     private final List<SimNode> mayBeLost;
     private final SimNode survivor;
 
-    CeremonyRun(long seed) {
+    CeremonyRun(long seed, int rules) {
         dice = new Dice(seed ^ 0xCE7EL << 40).fork();
         consortium = WideSeeds.simulation(seed)
+                .rules(rules)
                 .cores(7)
                 .standbys(0)
                 .banks(2)

@@ -3,6 +3,8 @@ package meridian.testkit.simulation.search;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import meridian.protocol.genesis.FifthRules;
+import meridian.protocol.genesis.Genesis;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Switch;
 import meridian.testkit.simulation.search.fork.ForkRun;
@@ -19,7 +21,11 @@ public enum Plot {
     SEATS,
     PARTICIPANTS,
     SWITCH,
-    RESIZE;
+    RESIZE,
+    /// The switch to version 5 of the rules.
+    FIFTH,
+    /// A ceremony under that version.
+    BRANCHES;
 
     /// Runs a seed to its end.
     ///
@@ -31,8 +37,8 @@ public enum Plot {
                 var run = new LiarsRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
-            case CEREMONY -> {
-                var run = new CeremonyRun(seed);
+            case CEREMONY, BRANCHES -> {
+                var run = new CeremonyRun(seed, this == CEREMONY ? Genesis.LATEST_RULES : FifthRules.VERSION);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case OPENINGS -> {
@@ -50,8 +56,9 @@ public enum Plot {
                                 Counts.Measure.FINGERPRINT,
                                         run.consortium().network().fingerprint())));
             }
-            case UPGRADE, SWITCH -> {
-                var run = new UpgradeRun(seed, this == UPGRADE ? Switch.THIRD : Switch.FOURTH);
+            case UPGRADE, SWITCH, FIFTH -> {
+                var run = new UpgradeRun(
+                        seed, this == UPGRADE ? Switch.THIRD : this == SWITCH ? Switch.FOURTH : Switch.FIFTH);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case SEATS -> {

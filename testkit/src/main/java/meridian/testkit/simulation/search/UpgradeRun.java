@@ -18,6 +18,7 @@ import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.AgentView;
 import meridian.protocol.agent.CutOver;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Finding;
@@ -196,12 +197,20 @@ final class UpgradeRun {
         }
     }
 
-    /// A view that lacks the second switch must be from before it.
+    /// A view that lacks a later switch must be from before it.
     private static boolean isKnownOf(CutOver real, AgentView view) {
+        CutOver known = requireNonNull(view.cutOver());
         CutOver fourth = real.fourth();
-        if (fourth == null || view.fourth() != null) return real.equals(view.cutOver());
-        return real.equals(requireNonNull(view.cutOver()).withFourth(fourth))
-                && view.timeMillis() <= fourth.timeMillis();
+        CutOver.Fifth fifth = real.fifth();
+        if (fourth != null && known.fourth() == null) {
+            if (view.timeMillis() > fourth.timeMillis()) return false;
+            known = known.withFourth(fourth);
+        }
+        if (fifth != null && known.fifth() == null) {
+            if (view.timeMillis() > fifth.timeMillis()) return false;
+            known = known.withFifth(fifth);
+        }
+        return real.equals(known);
     }
 
     private static long newestSnapshot(SimNode node) {
@@ -214,7 +223,21 @@ final class UpgradeRun {
 
     private boolean isNewForm(Message message) {
         if (message instanceof FollowMessage.Manifest head) return hasNewForms(head.content());
-        return next == Switch.THIRD ? isOfThirdRules(message) : isOfFourthRules(message);
+        return switch (next) {
+            case THIRD -> isOfThirdRules(message);
+            case FOURTH -> isOfFourthRules(message);
+            case FIFTH -> isOfFifthRules(message);
+        };
+    }
+
+    private static boolean isOfFifthRules(Message message) {
+        return switch (message) {
+            case ClientMessage.Submit(var batch) -> batch.header().opensBeside(BatchHeader.NO_BRANCH);
+            case ClientMessage.Reply reply ->
+                reply.finding() instanceof Finding.Agents agents
+                        && agents.cutOver().fifth() != null;
+            default -> false;
+        };
     }
 
     private static boolean isOfFourthRules(Message message) {
