@@ -6,9 +6,9 @@
 
 **Cause.** A bank with no vote signs nothing but its report, so that must [follow the governors' reports](silent-participant-voided.md). Only the banks' own clocks gave the order.
 
-**Fix.** A governor notes the reports that are in the shared folder before its own. `plan` and `sign` ask about those, and about one dated over a minute ahead.
+**The first fix.** A governor notes the reports that are in the shared folder before its own. `plan` and `sign` ask about those, and about one dated over a minute ahead.
 
-**What is left.** A copy that reaches the planner by another way, and whose false date falls between the last governor's report and a minute after the plan. The cure is for the report to name the governors' reports. That takes a new version of the report, which 4.0.0 cannot read, and every participant would need all those files.
+**What that left.** A copy that reaches the planner by another way, and whose false date falls between the last governor's report and a minute after the plan. The cure is for the report to name the governors' reports. That takes a new version of the report, which 4.0.0 cannot read, and every participant would need all those files.
 
 **The cure in full.** A report of version 4 has one more field: the hashes of the voters' reports that its bank had when it made it. `Doubt` then counts a bank with no vote only if that
 list has every voter's report of the plan, and no date is compared. A voter's report has fresh keys, so nobody can name it before it exists. `EarlierReports` and the check of dates go. Banks
@@ -21,7 +21,7 @@ asking about every participant makes `--void-lost-blocks` a habit. A reference t
 
 **Cost.** A participant whose clock is over a minute ahead must correct it and report again.
 
-**Tests.** `StaleReportsTest`. One case of `RestartSignaturesTest` is expected to fail.
+**Tests.** `StaleReportsTest`. One case of `RestartSignaturesTest` was expected to fail.
 
 ## A second attempt
 
@@ -33,4 +33,12 @@ asking about every participant makes `--void-lost-blocks` a habit. A reference t
 | The report carries the hash of the voters' reports as an offer of a node that does not exist | `Report.Signed.verified` already drops such an offer. The proof then travels inside the plan, but it abuses a field |
 
 With either, one upgraded signer that asks is enough to make the doubt known. The cost is the same as that of the full cure: a participant needs the voters' reports before it reports, and one that still uses the earlier
-commands is always asked about. Neither was built, since it changes the steps of the ceremony for every participant. The first is the one to build.
+commands is always asked about. The first is what the product has.
+
+## The cure
+
+`restart report` signs a `Hindsight`, which names the bank's own report and the reports in the shared folder by their hashes. `Doubt` counts a bank with no vote only if that names every
+voter's report of the plan. No date is compared, and `EarlierReports` is deleted. The word is a file of its own, since 5.0.0 refuses a report or a plan with a field that it does not know.
+A file that is missing, damaged or falsely signed leaves its bank in doubt, so the failure is on the safe side.
+
+`StaleReportsTest` now makes the report in a folder that no governor sees, and `RestartSignaturesTest` has no expected failure left.

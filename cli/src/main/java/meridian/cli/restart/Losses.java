@@ -6,6 +6,7 @@ import meridian.cli.Terminal;
 import meridian.cli.consortium.OwnBank;
 import meridian.replica.restart.Doubt;
 import meridian.replica.restart.Dropped;
+import meridian.replica.restart.Hindsight;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import picocli.CommandLine.Option;
@@ -31,7 +32,7 @@ final class Losses {
     /// accepted.
     ///
     /// @param admitted the banks that are known to have joined after the plan's roster
-    void review(Plan plan, List<String> admitted) {
+    void review(Plan plan, List<String> admitted, List<Hindsight> hindsight) {
         List<String> reporters =
                 plan.reports().stream().map(signed -> signed.report().bank()).toList();
         if (plan.members().size() == 1 && plan.banks().roster().committee().size() > 1 && !allowsOneSeat) {
@@ -40,24 +41,13 @@ final class Losses {
                             + " alone could fork the ledger: get a fourth bank's node, or go on with --one-seat");
         }
         review(plan.dropped(), reporters);
-        review(Doubt.of(plan, reporters, admitted));
+        review(Doubt.of(plan, reporters, admitted, hindsight));
         if (admitted.isEmpty()) return;
         String doubt = "the plan cannot ask " + listed(admitted)
                 + ", whose admission came after its roster, for certificates that no report shows";
         if (!accepted)
             throw new CommandFailure(
                     doubt + ": plan on a node that has those blocks, or go on with --void-lost-blocks");
-        Terminal.note("Going on although " + doubt);
-    }
-
-    void reviewMisdated(List<String> banks) {
-        if (banks.isEmpty()) return;
-        String doubt = listed(banks) + " may hold a certificate from after a report that is dated too late";
-        if (!accepted) {
-            throw new CommandFailure(
-                    doubt
-                            + ": check the clocks, and have each of those banks report again, or go on with --void-lost-blocks");
-        }
         Terminal.note("Going on although " + doubt);
     }
 
@@ -74,7 +64,9 @@ final class Losses {
         }
         if (!accepted) {
             throw new CommandFailure(doubt + ": have each of those banks report with a --highest-seen that the"
-                    + " reports prove, and one with no vote after the last governor, or go on with --void-lost-blocks");
+                    + " reports prove, and one with no vote into a folder that has every governor's report, with its *"
+                    + HindsightFiles.SUFFIX
+                    + " then kept beside the files given here; or go on with --void-lost-blocks");
         }
         Terminal.note("Going on although " + doubt + ". Any above the plan's blocks is void");
     }

@@ -111,7 +111,6 @@ public final class RestartCommand extends CommandGroup {
             Bank listed = known.bankNamed(bank.name());
             boolean hasVote = listed == null ? !bank.nodes().isEmpty() : Doubt.hasVote(listed);
             Report.Signed report = hasVote ? made : Withdrawal.redate(bank);
-            if (hasVote) new EarlierReports(bank).note(report.report(), out);
             var otherKeys = bank.approveWithEveryKey(report.report()).stream()
                     .filter(each -> !each.signature().equals(report.signature()))
                     .toList();
@@ -119,6 +118,8 @@ public final class RestartCommand extends CommandGroup {
                     out.resolve(bank.name() + ".report.json"),
                     Json.toBytes(party.files().toJson(new ReportFile(report, otherKeys))));
         }
+        // Also a governor's, since it may not know that it has lost its vote.
+        new HindsightFiles(party).publish(banks, out);
     }
 
     @Command(description = "Step 2, any one bank: work out where the ledger ends, and the new committee.")
@@ -174,8 +175,7 @@ public final class RestartCommand extends CommandGroup {
                 Plan plan = rehearsal.plan(
                         given.stream().map(each -> each.under(roster, domain)).toList(),
                         Objects.requireNonNullElse(members, List.of()));
-                losses.review(plan, party.keysSince(plan).admitted());
-                losses.reviewMisdated(EarlierReports.misdatedIn(plan, party.allBanks()));
+                losses.review(plan, party.keysSince(plan).admitted(), new HindsightFiles(party).beside(reports, plan));
                 var countersignatures = given.stream().flatMap(each -> each.countersignatures(roster, domain));
                 file = new PlanFile(plan, List.of(), Votes.none(number, countersignatures.toList()));
             }
@@ -215,7 +215,10 @@ public final class RestartCommand extends CommandGroup {
             var newcomers = banks.stream()
                     .filter(bank -> !new Promises(bank).hasVotedFor(rounds.ballot()))
                     .toList();
-            if (!newcomers.isEmpty()) new Scrutiny(party, losses, rounds).checkAndAbstain(newcomers, reports);
+            if (!newcomers.isEmpty()) {
+                new Scrutiny(party, losses, rounds, new HindsightFiles(party).beside(files, rounds.plan()))
+                        .checkAndAbstain(newcomers, reports);
+            }
             rounds.sign(banks);
         }
         SharedFile.add(files.getFirst(), real -> {

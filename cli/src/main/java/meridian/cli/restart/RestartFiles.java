@@ -20,6 +20,7 @@ import meridian.protocol.wire.Bytes;
 import meridian.protocol.wire.Reader;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Dropped;
+import meridian.replica.restart.Hindsight;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import tools.jackson.databind.JsonNode;
@@ -31,6 +32,8 @@ public final class RestartFiles {
     private static final String PLAN = "meridian-restart/";
     private static final int PLAN_VERSION = 3;
     private static final String REFUSAL = "meridian-restart-refusal/1";
+    private static final String HINDSIGHT = "meridian-restart-hindsight/1";
+    private static final int MOST_REPORTS = 1 << 16;
     private static final String OTHER_KEYS = "other_keys";
 
     /// A plan with the signatures that it has gathered.
@@ -117,6 +120,22 @@ public final class RestartFiles {
                     .map(approval -> new CallOff.Refusal(callOff, approval))
                     .toList();
         });
+    }
+
+    HindsightFiles.Signed readHindsight(Path file) {
+        return PublicFiles.read(file, bytes -> {
+            JsonNode json = ofThisLedger(Json.parse(bytes), HINDSIGHT);
+            var word = new Hindsight(
+                    Json.parsed(json, "report", Hash::fromHex), Json.texts(json, "after", MOST_REPORTS, Hash::fromHex));
+            return new HindsightFiles.Signed(word, Approvals.fromJson(json));
+        });
+    }
+
+    ObjectNode toJson(HindsightFiles.Signed signed) {
+        var json = headed(HINDSIGHT).put("report", signed.word().own().toString());
+        var after = json.putArray("after");
+        signed.word().others().forEach(report -> after.add(report.toString()));
+        return Approvals.addTo(json, signed.approvals());
     }
 
     ObjectNode toJson(CallOff callOff, List<Approval> underEachKey) {

@@ -224,7 +224,7 @@ final class Rounds {
             return Optional.of("The new committee has no quorum without " + String.join(", ", seatsNotTaken(accepted))
                     + ". Next: their banks sign, or one bank plans again with other members");
         }
-        Doubt doubt = Doubt.of(plan, accepted.stream().map(Approval::bank).toList(), later.admitted());
+        Doubt doubt = Doubt.of(plan, accepted.stream().map(Approval::bank).toList(), later.admitted(), List.of());
         if (!doubt.unsigned().isEmpty() && !waivers.absentBanks()) {
             return Optional.of(
                     "Next: " + String.join(", ", doubt.unsigned()) + " must sign too. To go on without them, all"

@@ -10,12 +10,13 @@ import meridian.protocol.crypto.Signature;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.restart.Hindsight;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
 import meridian.replica.restart.Reports;
 
 /// What banks check before their first vote for a plan, in whichever round that comes.
-record Scrutiny(Party party, Losses losses, Rounds rounds) {
+record Scrutiny(Party party, Losses losses, Rounds rounds, List<Hindsight> hindsight) {
     /// Their nodes stay stopped from the check until they abstain, so nothing can happen in between.
     void checkAndAbstain(List<OwnBank> banks, Reports reports) throws IOException, InterruptedException {
         Plan plan = rounds.plan();
@@ -27,8 +28,7 @@ record Scrutiny(Party party, Losses losses, Rounds rounds) {
             if (!rounds.wasAccepted()) throw new CommandFailure("the plan leaves out the report of " + bank.name());
             losses.requireProved(own.report(), plan);
         }
-        losses.review(plan, party.keysSince(plan).admitted());
-        losses.reviewMisdated(EarlierReports.misdatedIn(plan, party.allBanks()));
+        losses.review(plan, party.keysSince(plan).admitted(), hindsight);
         for (OwnBank bank : banks) losses.requireReached(bank, plan);
         // Even if the checks below fail, since a node may have to fetch the ledger first, or to serve it.
         try (var stopped = new StoppedNodes(party.dir.open())) {

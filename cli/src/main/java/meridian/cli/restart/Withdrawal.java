@@ -113,8 +113,7 @@ final class Withdrawal {
         }
     }
 
-    /// Gives the report the present time. That is for a bank with no vote, whose word must follow that of the
-    /// governors.
+    /// Gives the report the present time. That is for a bank with no vote: release 5.0.0 goes by its date.
     static Report.Signed redate(OwnBank bank) throws IOException {
         Report own = reportOf(bank).report();
         return keep(
@@ -226,7 +225,7 @@ final class Withdrawal {
     }
 
     private static void forget(OwnBank bank) throws IOException {
-        for (String file : List.of(SEEN, SALVAGED, REPORT, EarlierReports.FILE))
+        for (String file : List.of(SEEN, SALVAGED, REPORT))
             DurableFiles.delete(bank.folder().resolve(file));
     }
 

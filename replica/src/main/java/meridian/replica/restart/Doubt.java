@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.Finding;
 import meridian.protocol.roster.Bank;
 import meridian.protocol.roster.Node;
@@ -29,13 +30,15 @@ public record Doubt(List<String> unheard, List<String> unsigned, List<String> at
     ///
     /// @param signers the banks that have accepted the plan, and whose nodes abstain
     /// @param admittedSince the banks that are known to have joined in blocks that the plan lacks
-    public static Doubt of(Plan plan, Collection<String> signers, Collection<String> admittedSince) {
+    /// @param hindsight each signed by the bank whose report it is of
+    public static Doubt of(
+            Plan plan, Collection<String> signers, Collection<String> admittedSince, Collection<Hindsight> hindsight) {
         List<String> unsigned = plan.banks().roster().governors().stream()
                 .filter(Doubt::hasVote)
                 .map(Bank::name)
                 .filter(bank -> !signers.contains(bank))
                 .toList();
-        return new Doubt(unheard(plan), unsigned, atLarge(plan, signers, admittedSince));
+        return new Doubt(unheard(plan, hindsight), unsigned, atLarge(plan, signers, admittedSince));
     }
 
     public static boolean hasVote(Bank bank) {
@@ -43,18 +46,19 @@ public record Doubt(List<String> unheard, List<String> unsigned, List<String> at
     }
 
     /// Only certified heights count, since the blocks above those may be rivals of a lost one.
-    private static List<String> unheard(Plan plan) {
+    private static List<String> unheard(Plan plan, Collection<Hindsight> hindsight) {
         long proved = plan.banks().certificate().statement().height();
-        // A bank with no vote signs nothing to show that it has not cancelled its report and paid on. So its word must
-        // follow the reports of the voters, after which nothing was certified.
         Predicate<Report> isOfVoter = report -> hasVote(plan.banks().roster().requireBank(report.bank()));
-        long stoppedMillis = reportsOf(plan)
-                .filter(isOfVoter)
-                .mapToLong(Report::timeMillis)
-                .max()
-                .orElse(0);
+        // Nothing was certified once the voters had reported, and their reports have fresh keys that nobody could
+        // foresee.
+        List<Hash> ofVoters =
+                reportsOf(plan).filter(isOfVoter).map(Hindsight::hashOf).toList();
+        Set<Hash> heldSince = hindsight.stream()
+                .filter(word -> word.others().containsAll(ofVoters))
+                .map(Hindsight::own)
+                .collect(Collectors.toSet());
         Set<String> covered = reportsOf(plan)
-                .filter(isOfVoter.or(report -> report.timeMillis() >= stoppedMillis))
+                .filter(isOfVoter.or(report -> heldSince.contains(Hindsight.hashOf(report))))
                 .filter(report -> report.highestSeen().orElse(Long.MAX_VALUE)
                         <= Math.max(proved, report.certifiedSince(plan.order().epoch())))
                 .map(Report::bank)

@@ -72,10 +72,10 @@ class EarlyCertificateRestartTest {
         Plan read = files.readPlan(Files.write(folder.resolve("plan"), Json.toBytes(json)))
                 .plan();
         var losses = new Losses();
-        var refusal = assertThrows(CommandFailure.class, () -> losses.review(read, List.of()));
+        var refusal = assertThrows(CommandFailure.class, () -> losses.review(read, List.of(), List.of()));
         assertTrue(String.valueOf(refusal.getMessage()).contains("the reports lack block " + told.height()));
         losses.accepted = true;
-        losses.review(read, List.of());
+        losses.review(read, List.of(), List.of());
     }
 
     private void withholdFinality() {

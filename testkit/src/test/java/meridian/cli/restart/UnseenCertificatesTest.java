@@ -56,7 +56,7 @@ class UnseenCertificatesTest {
     void itGoesOnOnceEveryBanksBooksAreCovered() {
         consortium.members().subList(2, 4).forEach(SimNode::wipe);
         consortium.bank(0).gateway().wipe();
-        new Losses().review(planWithWordOfFirstBank(OptionalLong.of(consortium.height() - 1)), List.of());
+        new Losses().review(planWithWordOfFirstBank(OptionalLong.of(consortium.height() - 1)), List.of(), List.of());
     }
 
     private Plan planWithWordOfFirstBank(OptionalLong word) {
@@ -70,10 +70,10 @@ class UnseenCertificatesTest {
 
     private void assertAsks(Plan plan) {
         var losses = new Losses();
-        var refusal = assertThrows(CommandFailure.class, () -> losses.review(plan, List.of()));
+        var refusal = assertThrows(CommandFailure.class, () -> losses.review(plan, List.of(), List.of()));
         assertTrue(String.valueOf(refusal.getMessage())
                 .startsWith(consortium.roster().bank(0).name() + " may hold a certificate"));
         losses.accepted = true;
-        losses.review(plan, List.of());
+        losses.review(plan, List.of(), List.of());
     }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import meridian.cli.consortium.OwnBank;
 import meridian.cli.restart.RestartFiles;
 import meridian.protocol.json.Json;
@@ -33,18 +34,26 @@ class StaleReportsTest extends CeremonySandbox {
         String plan = plan(root.resolve("restart.json")) + " " + own;
         String governors = "restart report --highest-seen 0 --out " + root + as("B01", "B02", "B03", "B04");
 
-        run("restart report --highest-seen 0 --out " + root + as("B05"));
-        dateAhead(own, Duration.ofSeconds(50));
+        // No governor sees it, and its date will fall just after theirs.
+        Path elsewhere = root.resolve("elsewhere");
+        run("restart report --highest-seen 0 --out " + elsewhere + as("B05"));
         run(governors);
+        for (String file : List.of("B05.report.json", "B05.hindsight.json"))
+            Files.copy(elsewhere.resolve(file), root.resolve(file));
         fails("B05 may hold a certificate", plan);
-
-        // No governor has seen this one before.
-        dateAhead(own, Duration.ofHours(2));
+        dateAhead(own, Duration.ofSeconds(50));
         fails("B05 may hold a certificate", plan);
 
         run("restart report --highest-seen 1 --out " + root + as("B05"));
-        run(governors);
         run(plan);
+
+        Path hindsight = root.resolve("B05.hindsight.json");
+        String sound = Files.readString(hindsight);
+        String sign = "restart sign " + root.resolve("restart.json") + as("B01");
+        Files.writeString(hindsight, sound.replaceFirst("(\"after\"\\s*:\\s*\\[)", "$1\"" + "0".repeat(64) + "\","));
+        fails("B05 may hold a certificate", sign);
+        Files.writeString(hindsight, sound);
+        run(sign);
     }
 
     /// Its real folder would keep the voting key, while the plan counted it as disarmed.

@@ -22,6 +22,7 @@ class LimitsOfRestartsTest extends SevenBanks {
         List<String> atLarge = Doubt.of(
                         plan,
                         signers().stream().map(node -> bankOf(node).name()).toList(),
+                        List.of(),
                         List.of())
                 .atLarge();
         assertTrue(atLarge.containsAll(absent.stream().map(SimNode::name).toList()));

@@ -24,10 +24,9 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.CallOff;
 import meridian.replica.restart.Doubt;
+import meridian.replica.restart.Hindsight;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Report;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import org.junit.jupiter.api.Test;
@@ -129,28 +128,28 @@ class RestartSignaturesTest extends SevenBanks {
         List<String> away = absent.stream().map(SimNode::name).toList();
         var signers = new ArrayList<>(
                 present.stream().map(node -> bankOf(node).name()).toList());
-        assertEquals(away, Doubt.of(plan, signers, List.of()).atLarge());
+        assertEquals(away, Doubt.of(plan, signers, List.of(), List.of()).atLarge());
         signers.add(bankOf(absent.getFirst()).name());
-        assertEquals(List.of(), Doubt.of(plan, signers, List.of()).atLarge());
+        assertEquals(List.of(), Doubt.of(plan, signers, List.of(), List.of()).atLarge());
         assertEquals(
                 List.of(away.getLast(), "Oak"),
-                Doubt.of(plan, signers, List.of("Oak")).atLarge());
+                Doubt.of(plan, signers, List.of("Oak"), List.of()).atLarge());
     }
 
-    /// The commands catch it if a governor has seen that report before its own, or its date is still to come.
     @Test
-    @KnownBug("its earlier report vouches")
     void anEarlierReportDoesNotVouchForABankWithNoVoteWhoseClockIsAhead() {
         var reports = new ArrayList<>(reportsOnceTheLastBankIsSuspended());
+        List<Report> earlier = reports.stream().map(Report.Signed::report).toList();
         Report own = reports.removeLast().report();
-        consortium.runFor(ofSeconds(1));
-        reports.replaceAll(
-                each -> signed(each.report().offering(each.report().offers(), own.highestSeen(), nowMillis())));
+        reports.replaceAll(each ->
+                signed(each.report().offering(each.report().offers(), own.highestSeen(), own.timeMillis() + 1000)));
         reports.add(signed(own.offering(own.offers(), own.highestSeen(), own.timeMillis() + 2000)));
 
-        List<String> unheard =
-                Doubt.of(plan(honest, reports), List.of(), List.of()).unheard();
-        ExpectedFailure.promise(() -> assertEquals(List.of(own.bank()), unheard, "its earlier report vouches"));
+        var hindsight = List.of(Hindsight.of(reports.getLast().report(), earlier));
+        assertEquals(
+                List.of(own.bank()),
+                Doubt.of(plan(honest, reports), List.of(), List.of(), hindsight).unheard(),
+                "its earlier report vouches");
     }
 
     private List<Report.Signed> reportsOnceTheLastBankIsSuspended() {
@@ -176,13 +175,23 @@ class RestartSignaturesTest extends SevenBanks {
                 .map(Bank::name)
                 .toList();
 
-        assertEquals(new Doubt(List.of(), List.of(), List.of()), Doubt.of(plan(honest, reports), voters, List.of()));
         Report own = reports.getLast().report();
+        List<Report> all = reports.stream().map(Report.Signed::report).toList();
+        var hindsight = List.of(Hindsight.of(own, all));
+        assertEquals(
+                new Doubt(List.of(), List.of(), List.of()),
+                Doubt.of(plan(honest, reports), voters, List.of(), hindsight));
+        assertEquals(
+                List.of(own.bank()),
+                Doubt.of(plan(honest, reports), voters, List.of(), List.of(Hindsight.of(own, all.subList(1, 7))))
+                        .unheard(),
+                "one voter may have reported later");
         var withEarlier = new ArrayList<>(reports.subList(0, 6));
         withEarlier.add(signed(own.offering(own.offers(), own.highestSeen(), own.timeMillis() - 1000)));
         assertEquals(
                 List.of(own.bank()),
-                Doubt.of(plan(honest, withEarlier), voters, List.of()).unheard(),
+                Doubt.of(plan(honest, withEarlier), voters, List.of(), hindsight)
+                        .unheard(),
                 "it may have cancelled that report, and paid");
         var refusal = assertThrows(MalformedException.class, () -> plan(honest, reports.subList(2, 7)));
         assertTrue(String.valueOf(refusal.getMessage()).contains("4 of the 5 needed"), refusal::toString);

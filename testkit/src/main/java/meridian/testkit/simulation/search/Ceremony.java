@@ -24,6 +24,7 @@ import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
 import meridian.replica.restart.Doubt;
+import meridian.replica.restart.Hindsight;
 import meridian.replica.restart.Plan;
 import meridian.replica.restart.Rehearsal;
 import meridian.replica.restart.Report;
@@ -127,10 +128,13 @@ public final class Ceremony {
 
     /// What the commands would ask the banks to waive, once all that reported have accepted the [#plan].
     public Doubt doubt() {
+        List<Report> reports =
+                plan().reports().stream().map(Report.Signed::report).toList();
         return Doubt.of(
                 plan(),
-                plan().reports().stream().map(signed -> signed.report().bank()).toList(),
-                List.of());
+                reports.stream().map(Report::bank).toList(),
+                List.of(),
+                reports.stream().map(own -> Hindsight.of(own, reports)).toList());
     }
 
     private void requireSilentBanksNamed(List<Report.Signed> reports) {
