@@ -41,12 +41,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /// What release 1.0.0 wrote must open in every later one. `scripts/make-fixture` recorded the archive, whose keys
-/// guard nothing. Its genesis fixes the cluster's ports, from 13400 on, so test runs on one machine take turns.
+/// guard nothing. Its genesis fixes the cluster's ports, from 13400 on, so test runs on one loopback take turns.
 class CompatibilityTest {
     static final Path ARCHIVE = Path.of("src/test/fixtures/1.0.0.zip");
     private static final Path KILLED_ARCHIVE = Path.of("src/test/fixtures/1.0.0-killed.zip");
-    static final Path PORTS_LOCK =
-            Path.of(System.getProperty("java.io.tmpdir"), "meridian-ports-13400-" + System.getProperty("user.name"));
+    static final Path PORTS_LOCK = Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "meridian-ports-" + loopback() + "-" + System.getProperty("user.name"));
     static final UUID PAID = UUID.fromString("00000000-0000-4000-8000-000000000001");
 
     @TempDir
@@ -57,6 +58,17 @@ class CompatibilityTest {
     @BeforeEach
     void unpack() throws IOException {
         cluster = unpack(ARCHIVE, dir);
+    }
+
+    /// Linux names the network that a process sees. Other systems have only one.
+    private static String loopback() {
+        try {
+            return Files.readSymbolicLink(Path.of("/proc/self/ns/net"))
+                    .toString()
+                    .replaceAll("\\D", "");
+        } catch (IOException _) {
+            return "0";
+        }
     }
 
     static Cluster unpack(Path archive, Path dir) throws IOException {
