@@ -130,7 +130,7 @@ class Load:
 
     def __init__(self, cluster, seconds, *options, rate=RATE):
         self.seconds = seconds
-        words = cluster.command("bench", "--rate", rate, "--seconds", seconds, "--json", *options)
+        words = cluster.command("bench", *(("--rate", rate) if rate else ()), "--seconds", seconds, "--json", *options)
         self.bench = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         next(line for line in self.bench.stderr if line.startswith("measuring"))
         threading.Thread(target=self.bench.stderr.read, daemon=True).start()
