@@ -54,9 +54,6 @@ public final class Api {
     /// A receipt or a proof takes many times the memory of the request for it.
     private static final int WEIGHT_OF_PROOFS = 16;
 
-    /// Of a JSON array: its ids, its packed operations, their answers, and the response as it is built.
-    private static final int COPIES_OF_A_BODY = 4;
-
     /// These make objects of each transaction, and a message is kept whole as well.
     private static final Map<String, Integer> MORE_COPIES =
             Map.of(IsoRoutes.PAY, 8 + IsoRoutes.COPIES_FOR_KIN, "/v1/pacs.008/transactions", 8, "/v1/messages", 16);
@@ -64,7 +61,7 @@ public final class Api {
     private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
     private final Routes routes;
-    private final SlowStart slowStart = new SlowStart(System.nanoTime());
+    private final OpeningGate opening = new OpeningGate(System::nanoTime);
     private final List<String> banks;
     private final Map<String, Tenant> tenants = new ConcurrentHashMap<>();
     private final Map<String, String> whyNotOpen = new ConcurrentHashMap<>();
@@ -228,7 +225,7 @@ public final class Api {
             Endpoint endpoint) {
         boolean isRead = method.equals("GET");
         boolean isLogged = scopes.contains(Scope.OPERATE);
-        int copies = MORE_COPIES.getOrDefault(pattern, COPIES_OF_A_BODY);
+        int copies = MORE_COPIES.getOrDefault(pattern, Request.COPIES_OF_AN_ARRAY);
         routes.add(method, pattern, head -> {
             if (pattern.equals(ContinuityRoutes.TAKEOVER)) keepTakeoverIfNotOpen(head);
             Caller caller = authorize(head, scopes);
@@ -241,7 +238,7 @@ public final class Api {
                 head.limitTime(new Request.TimeLimit(timeout, () -> hung(caller, isRead)));
                 // One that waits for another could hold the room which that needs.
                 if (parameters.contains("after") && head.query("after") == null)
-                    head.waitAt(slowStart.gateFor(caller.tenant().gateway()::status, timeout));
+                    head.waitAt(opening.gateFor(caller.tenant().gateway()::status, timeout));
             }
             Handler handler = request -> markedIfStale(new Call(caller, request), endpoint);
             if (isCostly) handler = Handler.costly(handler);

@@ -1,115 +1,162 @@
 package meridian.server.http;
 
-import meridian.protocol.flow.Flood;
-import meridian.protocol.flow.Neighbours;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
+import meridian.protocol.flow.Bounds;
+import meridian.protocol.flow.FloodLimit;
+import meridian.protocol.flow.Headroom;
 
-/// Refuses one party's writes by their heads while earlier ones wait too long, or while it [floods][Flood], so that a
-/// refusal costs almost nothing. Any thread may call it.
+/// Gives each of one party's writes a permit of its [Headroom] by its head, so that a refusal costs almost nothing. Any
+/// thread may call it.
 final class Door {
-    /// What a request costs beside its body, as so many more bytes of that.
-    private static final long HEAD_BYTES = 256;
-
     /// In place of a length. Such a body is taken to be like the last, since one that is refused never shows its own.
     static final int CHUNKED = -1;
 
+    private static final long BYTES_OF_A_TRANSFER = 105;
+
+    /// What a request costs beside its body.
+    private static final long COST_OF_A_REQUEST = 4;
+
+    /// The most that a body counts while it comes at its caller's pace, so that a slow one keeps nobody out.
+    private static final long COST_WHILE_ARRIVING = Bounds.WRITES.least() / 2;
+
+    /// What the doors of a server share.
+    record Hall(Headroom writes, Headroom messages, FloodLimit.Company company, LongSupplier clock) {
+        Hall(int cores, LongSupplier clock) {
+            this(
+                    new Headroom(Bounds.writesOn(cores), clock),
+                    new Headroom(Bounds.messagesOn(cores), clock),
+                    new FloodLimit.Company(),
+                    clock);
+        }
+    }
+
     /// One write that was let in.
     final class Pass {
-        private final Backlog.Entry unread;
-        private final Backlog.@Nullable Entry unanswered;
-        private final boolean mayFlood;
-        private final long enteredNanos;
+        private final Request request;
+        private final Headroom.Permit permit;
+        private final boolean isChunked;
+        private final long enteredNanos = clock.getAsLong();
         private long bytes;
         private boolean isHeld;
-        private boolean isChunked;
 
-        private Pass(Work write, long bytes, boolean isHeld, long now) {
-            unread = Door.this.unread.enter(bytes);
-            unanswered = write == Work.WRITE ? Door.this.unanswered.enter(bytes) : null;
-            mayFlood = joinsTheUnanswered(write);
-            enteredNanos = now;
+        private Pass(Request request, long bytes, boolean isChunked) {
+            this.request = request;
             this.bytes = bytes;
-            this.isHeld = isHeld;
+            this.isChunked = isChunked;
+            permit = roomFor(request.work()).take(Math.min(costOf(request, bytes), COST_WHILE_ARRIVING));
+            isHeld = mayFlood(request.work()) && flood.isHeld(enteredNanos);
         }
 
-        /// Whether it came in what may be a [Flood].
+        /// Whether it came in what may be a flood.
         boolean isHeld() {
             return isHeld;
         }
 
-        /// See [Flood#admit].
-        long nanosToWait(long now) {
-            long nanos = isHeld ? admit(bytes, now) : 0;
+        /// See [FloodLimit#nanosToWait].
+        ///
+        /// @throws HttpError if it has waited long in a flood that has proved to be no burst
+        long nanosToWait() {
+            long now = clock.getAsLong();
+            long nanos = isHeld ? flood.nanosToWait(transfersIn(bytes), now) : 0;
             isHeld = nanos > 0;
+            if (isHeld && now - enteredNanos > Bounds.WRITES.stallNanos() / 2 && writes.isBehind())
+                throw Exchange.overloaded("writes come faster than they could ever be served");
             return nanos;
         }
 
-        /// See [Backlog.Entry#waits].
-        void waits(long bodyBytes, long now) {
+        /// The server is holding it back, or all of it has come.
+        void waits(long bodyBytes) {
             if (isChunked) lastChunkedBytes = Math.max(RequestReader.READ_BYTES, bodyBytes);
-            long unannounced = HEAD_BYTES + bodyBytes - bytes;
-            if (mayFlood && unannounced > 0) flood.grew(unannounced, !isHeld, now);
-            bytes = HEAD_BYTES + bodyBytes;
-            unread.waits(bytes, now);
-            if (unanswered != null) unanswered.waits(bytes, now);
+            if (mayFlood(request.work()) && bodyBytes > bytes)
+                flood.offered(transfersIn(bodyBytes - bytes), clock.getAsLong());
+            bytes = bodyBytes;
+            permit.waits(costOf(request, bytes));
         }
 
-        /// Its handler has returned.
-        void taken(long now) {
-            unread.served(now);
+        /// All of it has come.
+        ///
+        /// @throws HttpError if it is large, and others have taken the room meanwhile
+        void arrived(long bodyBytes) {
+            waits(bodyBytes);
+            long cost = costOf(request, bytes);
+            if (cost > COST_WHILE_ARRIVING && !permit.stillFits(cost)) refuse(request);
         }
 
-        void answered(long now) {
-            if (unanswered == null) return;
-            unanswered.served(now);
-            flood.answered(bytes, now - enteredNanos, now);
+        /// Its handler has returned. Only a [Work#WRITE] counts for longer, since others may wait for one that needs
+        /// their room.
+        void handled() {
+            if (request.work() == Work.WRITE) return;
+            var taking = request.taking();
+            if (taking != null) taking.whenComplete((_, _) -> permit.finish());
+            else if (request.work() == Work.WRITE_OR_REPLY) permit.drop();
+            else permit.finish();
         }
 
-        void turnedAway(long now) {
-            if (unanswered != null) unanswered.turnedAway(now);
+        void answered() {
+            if (request.work() != Work.WRITE) return;
+            if (request.isTurnedAway()) {
+                permit.turnAway();
+            } else {
+                permit.finish();
+                flood.paid(clock.getAsLong());
+            }
         }
 
         void leave() {
-            unread.leave();
-            if (unanswered != null) unanswered.leave();
+            permit.drop();
         }
     }
 
-    private final Backlog unread;
-    private final Backlog unanswered;
-    private final Flood flood;
+    private final LongSupplier clock;
+    private final Headroom writes;
+    private final Headroom messages;
+    /// A party that cannot pay must hear the cause, whatever the others do.
+    private final Headroom inOutage;
+
+    private final FloodLimit flood;
     private volatile long lastChunkedBytes = RequestReader.READ_BYTES;
 
-    Door(Neighbours neighbours, long now) {
-        flood = new Flood(neighbours.join(now), now);
-        unread = new Backlog(now);
-        unanswered = new Backlog(now);
-    }
-
-    boolean refusesWrites(long now) {
-        return unanswered.refuses(now);
+    Door(Hall hall) {
+        clock = hall.clock;
+        writes = hall.writes.newPart(Bounds.WRITES);
+        messages = hall.messages.newPart(Bounds.MESSAGES);
+        inOutage = new Headroom(Bounds.WRITES, clock);
+        flood = new FloodLimit(hall.company, clock.getAsLong());
     }
 
     /// @throws HttpError if the write would wait too long
-    Pass enter(Work write, long announcedBytes, long now) {
-        boolean joinsTheUnanswered = joinsTheUnanswered(write);
-        long bytes = HEAD_BYTES + (announcedBytes == CHUNKED ? lastChunkedBytes : announcedBytes);
-        if (joinsTheUnanswered) flood.offered(bytes, now);
-        if ((joinsTheUnanswered && refusesWrites(now)) || unread.refuses(now))
+    Pass enter(Request request, long announcedBytes) {
+        long bytes = announcedBytes == CHUNKED ? lastChunkedBytes : announcedBytes;
+        long cost = costOf(request, bytes);
+        if (mayFlood(request.work())) flood.offered(transfersIn(bytes), clock.getAsLong());
+        // A message ends in a write to the same ledger.
+        boolean isLedgerBehind = request.work() == Work.WRITE_OR_REPLY && writes.isBehind() && !writes.admits(cost);
+        if (isLedgerBehind || !roomFor(request.work()).admits(cost)) refuse(request);
+        return new Pass(request, bytes, announcedBytes == CHUNKED);
+    }
+
+    private Headroom roomFor(Work work) {
+        if (work == Work.WRITE_OR_REPLY) return messages;
+        return work == Work.WRITE_IN_OUTAGE ? inOutage : writes;
+    }
+
+    private static void refuse(Request request) {
+        if (request.work() != Work.WRITE_OR_REPLY)
             throw Exchange.overloaded("earlier writes are more than can be served soon");
-        var pass = new Pass(write, bytes, joinsTheUnanswered && admit(bytes, now) > 0, now);
-        pass.isChunked = announcedBytes == CHUNKED;
-        return pass;
+        request.setOverloaded();
     }
 
-    private long admit(long bytes, long now) {
-        long nanos = flood.admit(bytes, now);
-        if (nanos > 0 && flood.isCertain(now))
-            throw Exchange.overloaded("writes come faster than they could ever be served");
-        return nanos;
+    /// A body takes time as it takes memory, by its copies. A message's copies are mostly kept text.
+    private static long costOf(Request request, long bodyBytes) {
+        int copies = request.work() == Work.WRITE_OR_REPLY ? Request.COPIES_OF_AN_ARRAY : request.copiesOfBody();
+        return COST_OF_A_REQUEST + transfersIn(bodyBytes * (1 + copies) / (1 + Request.COPIES_OF_AN_ARRAY));
     }
 
-    private static boolean joinsTheUnanswered(Work write) {
-        return write == Work.WRITE || write == Work.WRITE_IN_TURN;
+    private static long transfersIn(long bytes) {
+        return Math.ceilDiv(bytes, BYTES_OF_A_TRANSFER);
+    }
+
+    private static boolean mayFlood(Work work) {
+        return work == Work.WRITE || work == Work.WRITE_IN_TURN;
     }
 }

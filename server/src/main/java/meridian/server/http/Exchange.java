@@ -38,7 +38,6 @@ final class Exchange {
     private @Nullable CompletionStage<Response> work;
     private volatile @Nullable Turns turn;
     private Door.@Nullable Pass pass;
-    private Workload.@Nullable Job job;
     private boolean isPutOff;
 
     Exchange(Request request, Handler handler, Party party, int maxBodyBytes) {
@@ -51,35 +50,12 @@ final class Exchange {
 
     /// @throws HttpError if it is a write, and would wait too long
     void passDoor(long announcedBytes) {
-        if (!request.work().isWrite()) return;
-        long now = System.nanoTime();
-        pass = party.door().enter(request.work(), announcedBytes, now);
-        if (request.work() == Work.WRITE_OR_REPLY && party.door().refusesWrites(now)) request.setOverloaded();
-        if (takesTime() && !party.workload().admits(withCopies(room), now)) refuseForTime();
+        if (request.work().isWrite()) pass = party.door().enter(request, announcedBytes);
     }
 
-    private boolean takesTime() {
-        return request.work().isWrite() && request.work() != Work.WRITE_IN_OUTAGE;
-    }
-
-    private long withCopies(long bytes) {
-        return bytes * (1 + request.copiesOfBody());
-    }
-
-    private void startJob() {
-        job = party.workload().tryStart(withCopies(bodyBytes), System.nanoTime());
-        if (job == null) refuseForTime();
-    }
-
-    private void refuseForTime() {
-        if (request.work() != Work.WRITE_OR_REPLY)
-            throw overloaded("writes need more than its part of the time that all callers share");
-        request.setOverloaded();
-    }
-
-    /// Its body has come, or the server is holding it back.
+    /// The server is holding its body back.
     void waitsForServer() {
-        if (pass != null) pass.waits(room, System.nanoTime());
+        if (pass != null) pass.waits(room);
     }
 
     void chargeOverhead() {
@@ -156,8 +132,7 @@ final class Exchange {
         request.setBody(body.length == bodyBytes ? body : Arrays.copyOf(body, bodyBytes));
         body = EMPTY;
         if (bodyBytes > 0 && request.method().equals("GET")) request.requireNoBody();
-        waitsForServer();
-        if (takesTime()) startJob();
+        if (pass != null) pass.arrived(bodyBytes);
         work = run(channel, reads, patience, onStarted);
         work.whenComplete((response, failure) -> {
             request.leaveItsGate();
@@ -169,7 +144,7 @@ final class Exchange {
         if (limit != null && !answer.isDone()) Overdue.watch(answer, limit, channel);
         // A handler that was given up on hangs, and takes no time of the others.
         return answer.whenComplete((_, _) -> {
-            if (job != null) job.end();
+            if (pass != null) pass.leave();
         });
     }
 
@@ -210,9 +185,7 @@ final class Exchange {
         Handler forItsCaller = whole -> {
             Departure.requireCaller(channel, whole);
             CompletionStage<Response> begun = handler.handle(whole);
-            if (pass != null) pass.taken(System.nanoTime());
-            // Any other write may wait for one that needs its room.
-            if (job != null && request.work() != Work.WRITE) job.end();
+            if (pass != null) pass.handled();
             return begun;
         };
         return Handler.start(forItsCaller, request);
@@ -220,10 +193,8 @@ final class Exchange {
 
     private void leaveDoor(boolean isAnswered) {
         if (pass == null) return;
-        if (request.isTurnedAway()) pass.turnedAway(System.nanoTime());
-        else if (isAnswered) pass.answered(System.nanoTime());
+        if (isAnswered || request.isTurnedAway()) pass.answered();
         pass.leave();
-        if (job != null && isAnswered && !request.isTurnedAway()) job.answered(System.nanoTime());
     }
 
     /// On a thread of the party, which stays free for its answers while this waits.
@@ -231,7 +202,7 @@ final class Exchange {
         long waitNanos = party.expansions().nanosUntilTokens(System.nanoTime());
         try {
             if (waitNanos == 0) waitNanos = request.nanosAtItsGate(System.nanoTime());
-            if (waitNanos == 0 && pass != null) waitNanos = pass.nanosToWait(System.nanoTime());
+            if (waitNanos == 0 && pass != null) waitNanos = pass.nanosToWait();
         } catch (HttpError refusal) {
             started.completeExceptionally(refusal);
             return;
@@ -289,7 +260,6 @@ final class Exchange {
 
     private void giveBack() {
         if (pass != null) pass.leave();
-        if (job != null) job.end();
         party.bytes().giveBack(charged.get());
         heap.release();
         Turns held = turn;

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import meridian.protocol.flow.Budget;
-import meridian.protocol.flow.Neighbours;
 import meridian.protocol.flow.TokenBucket;
 
 /// Whoever is charged for a request, with its share of the server.
@@ -20,7 +19,6 @@ final class Party {
     private final TokenBucket discards;
     private final Quota bytes;
     private final Budget.Share heap;
-    private final Workload.Share workload;
     private final Quota connections;
     private final TokenBucket uploads;
     private final TokenBucket expansions;
@@ -34,14 +32,13 @@ final class Party {
     Party(
             Quota bytes,
             Budget.Share heap,
-            Workload.Share workload,
             Quota connections,
             long bytesPerSecond,
             long nanosPerSecond,
             long costlyPerSecond,
             Executor workers,
-            Neighbours neighbours) {
-        this.door = new Door(neighbours, System.nanoTime());
+            Door.Hall hall) {
+        this.door = new Door(hall);
         this.costlyCalls = new TokenBucket(costlyPerSecond, Duration.ofSeconds(1), System.nanoTime());
         this.uploads = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
         this.expansions = new TokenBucket(bytesPerSecond, Duration.ofMillis(100), System.nanoTime());
@@ -50,7 +47,6 @@ final class Party {
         this.nanosPerSecond = nanosPerSecond;
         this.bytes = bytes;
         this.heap = heap;
-        this.workload = workload;
         this.connections = connections;
         this.workers = workers;
     }
@@ -72,11 +68,6 @@ final class Party {
     /// The same by the memory that handling them takes, of which the process has one budget for all parties.
     Budget.Share heap() {
         return heap;
-    }
-
-    /// Its writes by the time that they take, of which the process also has only so much.
-    Workload.Share workload() {
-        return workload;
     }
 
     Quota connections() {

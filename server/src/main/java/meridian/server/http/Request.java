@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /// A request as a handler sees it. It may be kept and read from any thread.
 public final class Request {
+    /// Of a JSON array: its ids, its packed operations, their answers, and the response as it is built.
+    public static final int COPIES_OF_AN_ARRAY = 4;
+
     private static final String BEARER = "Bearer ";
     private static final Pattern ORIGIN = Pattern.compile("(?i)^https?://[^/?]*/?");
     private static final Pattern COMPRESSED = Pattern.compile("(?i)gzip|deflate|compress|br|zstd");
@@ -43,6 +47,7 @@ public final class Request {
     private Work work = Work.OTHER;
     private volatile boolean isTurnedAway;
     private boolean isOverloaded;
+    private @Nullable CompletionStage<?> taking;
     private int copiesOfBody;
     private LongConsumer heap = _ -> {};
     private LongConsumer account = _ -> {};
@@ -209,6 +214,17 @@ public final class Request {
 
     void setOverloaded() {
         isOverloaded = true;
+    }
+
+    /// For the handler of a [Work#WRITE_OR_REPLY] to say, before it returns, that this is new work. It then counts
+    /// against its party until the stage completes.
+    public void takenAt(CompletionStage<?> stage) {
+        taking = stage;
+    }
+
+    @Nullable
+    CompletionStage<?> taking() {
+        return taking;
     }
 
     /// For a handler to say, before it answers, that it had no room for some of this write. The party's next writes

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import meridian.protocol.flow.Neighbours;
 import org.jspecify.annotations.Nullable;
 
 /// Divides a server among its parties, so that each can use up only its own share.
@@ -19,7 +18,7 @@ final class Shares {
     private static final int MIN_LOBBY = 256;
 
     /// A party that has the server to itself is not paced.
-    private static final long PARTY_BYTES_PER_SECOND = Neighbours.MOST_BYTES_PER_SECOND;
+    private static final long PARTY_BYTES_PER_SECOND = 48 << 20;
 
     /// Of each socket thread, so that the others' requests always find it soon.
     private static final long PARTY_NANOS_PER_SECOND = 500_000_000;
@@ -56,56 +55,51 @@ final class Shares {
         long ownBytes = (long) limits.bodyBytes() + Exchange.OVERHEAD_BYTES;
         var readersConnections = new AtomicLong(commonConnections.get() / 2);
         var readersBytes = new AtomicLong(limits.commonBytes());
-        var neighbours = new Neighbours();
-        var workload = new Workload(Runtime.getRuntime().availableProcessors(), System.nanoTime());
+        var hall = new Door.Hall(Runtime.getRuntime().availableProcessors(), System::nanoTime);
         var nothing = new AtomicLong();
         for (String name : names) {
             var party = new Party(
                     new Quota(ownBytes, commonBytes),
                     limits.heap().newShare(),
-                    workload.newShare(),
                     new Quota(ownConnections, commonConnections),
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_BYTES_PER_SECOND,
                     names.size() == 1 ? Long.MAX_VALUE : PARTY_NANOS_PER_SECOND,
                     Long.MAX_VALUE,
                     threads("http-" + name, Integer.MAX_VALUE),
-                    neighbours);
+                    hall);
             parties.put(name, party);
             readers.put(
                     party,
                     new Party(
                             new Quota(ownBytes, readersBytes),
                             limits.heap().newShare(),
-                            workload.newShare(),
                             new Quota(ownConnections / 2, readersConnections),
                             PARTY_BYTES_PER_SECOND,
                             PARTY_NANOS_PER_SECOND,
                             Long.MAX_VALUE,
                             threads("http-reads-" + name, Integer.MAX_VALUE),
-                            neighbours));
+                            hall));
             operators.put(
                     party,
                     new Party(
                             new Quota(ownBytes, nothing),
                             limits.heap().newShare(),
-                            workload.newShare(),
                             new Quota(OPERATORS_CONNECTIONS, nothing),
                             STRANGERS_BYTES_PER_SECOND,
                             STRANGERS_NANOS_PER_SECOND,
                             Long.MAX_VALUE,
                             threads("http-operator-" + name, Integer.MAX_VALUE),
-                            neighbours));
+                            hall));
         }
         strangers = new Party(
                 new Quota(ownBytes, nothing),
                 limits.heap().newShare(),
-                workload.newShare(),
                 new Quota(0, nothing),
                 STRANGERS_BYTES_PER_SECOND,
                 STRANGERS_NANOS_PER_SECOND,
                 STRANGERS_COSTLY_PER_SECOND,
                 threads("http-strangers", Integer.MAX_VALUE),
-                neighbours);
+                hall);
     }
 
     static long openFileLimit() {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import meridian.protocol.flow.Bounds;
 import meridian.server.http.Routes.Handler;
 import meridian.server.http.Wire.Answer;
 import meridian.server.process.Resources;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DoorTest {
     private static final Response OK = Response.text(200, "text/plain", "");
     private static final Duration LONG = Duration.ofMinutes(5);
-    private static final int LARGE = (int) Backlog.BURST_BYTES + 1;
+    private static final int LARGE = (2 << 20) + 10_000;
 
     @AutoClose
     private final Resources resources = new Resources();
@@ -50,6 +51,7 @@ class DoorTest {
         routes.get("/health", Handler.immediate(_ -> OK));
         routes.add("POST", "/{work}/{what}", head -> {
             head.countAs(Work.valueOf(head.pathParameter("work")));
+            head.expectCopiesOfBody(Request.COPIES_OF_AN_ARRAY);
             head.limitTime(new Request.TimeLimit(LONG, () -> null));
             if (head.pathParameter("what").equals("heavy")) head.weigh(1024);
             if (head.pathParameter("what").equals("file")) head.expectCopiesOfBody(1 << 20);
@@ -238,7 +240,7 @@ class DoorTest {
         Wire wire = connect();
         wire.send(request);
         started.acquire();
-        Thread.sleep(Duration.ofNanos(2 * Backlog.GRACE_NANOS));
+        Thread.sleep(Duration.ofNanos(2 * Bounds.WRITES.patienceNanos()));
         return wire;
     }
 

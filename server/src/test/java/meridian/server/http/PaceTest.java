@@ -17,7 +17,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.flow.Budget;
-import meridian.protocol.flow.Neighbours;
 import meridian.server.http.Routes.Handler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,13 +34,12 @@ class PaceTest {
     private final Party party = new Party(
             plenty,
             Budget.unbounded().newShare(),
-            new Workload(1, 0).newShare(),
             plenty,
             BYTES_PER_SECOND,
             Long.MAX_VALUE,
             Long.MAX_VALUE,
             work::add,
-            new Neighbours());
+            new Door.Hall(1, System::nanoTime));
     private int handled;
 
     @Test

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.flow.Flood;
+import meridian.protocol.flow.FloodLimit;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
@@ -35,7 +35,7 @@ class SdkFloodTest {
     void itIsHeldWhileAnotherBankOfTheProcessPaysAndServedOnceItEnds() {
         consortium.awaitCertificate(alice.pay(bob, 1));
         long now = gateway.loop("neighbour").nanoTime();
-        new Flood(gateway.core().budgets().neighbours().join(now), now).answered(100, 5_000_000, now);
+        new FloodLimit(gateway.core().budgets().company(), now).paid(now);
 
         int operations = signedInAFlood();
         assertTrue(operations < 15_000, operations + " were signed");

@@ -1,7 +1,7 @@
 package meridian.client.core.port;
 
 import meridian.protocol.flow.Budget;
-import meridian.protocol.flow.Neighbours;
+import meridian.protocol.flow.FloodLimit;
 
 /// A gateway's shares of its process's heap.
 ///
@@ -16,9 +16,9 @@ public record Heap(Budgets process, Budget.Share queue, Budget.Share cache, Budg
     /// @param work for requests. It also counts `queues`
     /// @param queues for what goes on after its caller has left
     /// @param letters for what other banks have sent. It is apart, since open offers wait for room there
-    /// @param neighbours gives the pace that the others can bear of one that floods
+    /// @param company tells one that floods whether another pays
     public record Budgets(
-            Budget work, Budget queues, Budget caches, Budget pages, Budget letters, Neighbours neighbours) {
+            Budget work, Budget queues, Budget caches, Budget pages, Budget letters, FloodLimit.Company company) {
         public static Budgets of(long heapBytes) {
             var work = new Budget(heapBytes / 4);
             return new Budgets(
@@ -27,7 +27,7 @@ public record Heap(Budgets process, Budget.Share queue, Budget.Share cache, Budg
                     new Budget(heapBytes / 16),
                     new Budget(heapBytes / 16),
                     new Budget(heapBytes / 8),
-                    new Neighbours());
+                    new FloodLimit.Company());
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import meridian.client.ClientSettings;
 import meridian.client.Status;
 import meridian.client.core.port.Environment;
+import meridian.client.core.trust.Fitness;
 import meridian.client.core.trust.Nodes;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.ChainHead;
@@ -21,7 +22,9 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.crypto.SigningDomain;
-import meridian.protocol.flow.Flood;
+import meridian.protocol.flow.Bounds;
+import meridian.protocol.flow.FloodLimit;
+import meridian.protocol.flow.Headroom;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.port.Loop;
@@ -48,14 +51,14 @@ public final class Outbox {
     private static final int PAGE_BATCHES = 64;
     private static final int MOST_PAGES = Limits.WINDOW_BATCHES / PAGE_BATCHES;
 
-    /// However little of a bank's is certified in an overload, it may have this part of its queue under way.
-    private static final int LEAST_BACKLOG_DIVISOR = 100;
+    /// What is left of a backlog that is cut, in what it has lately earned.
+    private static final int KEPT_HORIZONS = 2;
 
     /// However little has been certified lately, this part of the queue or a full batch may be in flight.
     private static final int LEAST_WINDOW_DIVISOR = 10;
 
     private static final int LARGE_BATCH_BYTES = 16 << 10;
-    /// While it is held as a [Flood], since other banks' payments wait behind a whole batch.
+    /// While it is held by its [FloodLimit], since other banks' payments wait behind a whole batch.
     private static final int HELD_BATCH_OPERATIONS = 1000;
 
     private static final long SIGN_AGAIN_NANOS = 50_000_000;
@@ -64,17 +67,19 @@ public final class Outbox {
     private final ClientSettings settings;
     private final Loop loop;
     private final Inbox inbox;
-    private final Flood flood;
+    private final FloodLimit flood;
     private final Nodes nodes;
     private final Signer signer;
     private final SigningDomain domain;
     private final OpenIds ids;
     private final BatchPace pace;
-    private final BacklogLimit limit;
+    private final Bounds bounds;
+    private final Headroom room;
     private final Inquiries inquiries = new Inquiries();
     private final ArrayDeque<Parcel> queued = new ArrayDeque<>();
     private final ArrayDeque<Parcel> inFlight = new ArrayDeque<>();
     private final Map<Hash, Parcel> inFlightByHash = new HashMap<>();
+    private final Map<Parcel, Headroom.Permit> permits = new HashMap<>();
     private ChainHead signedHead = ChainHead.EMPTY;
     private int queuedOperations;
     private int inFlightOperations;
@@ -87,6 +92,7 @@ public final class Outbox {
     private boolean abandoned;
     private long progressNanos;
     private final long begunNanos;
+    private long ranNanos;
     private long landedNanos;
     private long landingSinceNanos;
     private long resentNanos;
@@ -98,21 +104,22 @@ public final class Outbox {
         this.settings = environment.settings();
         this.loop = environment.loop();
         this.inbox = inbox;
-        flood = new Flood(environment.heap().process().neighbours().join(loop.nanoTime()), loop.nanoTime());
+        flood = new FloodLimit(environment.heap().process().company(), loop.nanoTime());
         this.nodes = nodes;
         this.signer = signer;
         domain = environment.genesis().domain(environment.scheme());
         ids = new OpenIds(environment.random().nextLong());
         pace = new BatchPace(settings.batchInterval().toNanos());
-        limit = new BacklogLimit(settings.maxQueuedOperations() / LEAST_BACKLOG_DIVISOR, loop.nanoTime());
+        bounds = Bounds.queueOf(settings.maxQueuedOperations());
+        room = new Headroom(bounds, loop::nanoTime);
         nextSigningNanos = loop.nanoTime();
-        begunNanos = landingSinceNanos = resentNanos = loop.nanoTime();
+        begunNanos = ranNanos = landingSinceNanos = resentNanos = loop.nanoTime();
         landedNanos = loop.nanoTime() - LONGEST_QUEUEING_NANOS;
     }
 
     /// Safe on any thread.
     void offered(Submission submission) {
-        flood.offered(Flood.BYTES_OF_AN_OPERATION * submission.size(), submission.calledNanos());
+        flood.offered(submission.size(), submission.calledNanos());
     }
 
     OpenIds ids() {
@@ -132,15 +139,17 @@ public final class Outbox {
     /// steep overload fills the queue before it shows.
     void tick(Callers callers) {
         long now = loop.nanoTime();
-        limit.running(now);
+        updateRoom();
         boolean knowsRate = now - landedNanos < SHED_AFTER_NANOS && now - landingSinceNanos >= SHED_AFTER_NANOS / 2;
         if (!knowsRate || queued.isEmpty() || now - queued.element().begunNanos() < SHED_AFTER_NANOS) return;
         var shed = new ArrayDeque<Parcel>();
-        long excess = limit.excess(openOperations(), now);
+        long excess = openOperations() - Math.max(bounds.least(), KEPT_HORIZONS * room.earned());
+        if (excess <= 0 || room.admits(1)) return;
         while (!queued.isEmpty()
                 && !queued.getLast().mustBeSigned()
                 && excess >= queued.getLast().count()) {
             shed.addFirst(queued.removeLast());
+            release(shed.getFirst()).drop();
             excess -= shed.getFirst().count();
             queuedOperations -= shed.getFirst().count();
         }
@@ -158,21 +167,42 @@ public final class Outbox {
 
     /// Whether a new write must be refused as overloaded.
     boolean isBackedUp() {
-        limit.running(loop.nanoTime());
-        return limit.refuses(isOverdue(), openOperations(), loop.nanoTime());
+        updateRoom();
+        return (room.isBehind() || mayBeAtItsLimit()) && !room.admits(1);
     }
 
-    /// Whether something has waited for so long that more would only wait longer: for the window, or for its turn
-    /// behind batches that are landing. The window alone would let an overloaded ledger queue many seconds of work.
-    private boolean isOverdue() {
-        long now = loop.nanoTime();
+    /// A full window, or much in flight at a ledger that is not stalled. An outage alone refuses nothing.
+    private boolean mayBeAtItsLimit() {
         Parcel first = queued.peek();
-        if (first != null && !fitsWindow(first) && now - first.begunNanos() > LONGEST_QUEUEING_NANOS) return true;
-        Parcel oldest = inFlight.peek();
-        return oldest != null
-                && inFlightBytes > BACKLOG_BYTES
-                && now - oldest.begunNanos() > LONGEST_QUEUEING_NANOS
-                && now - landedNanos < LONGEST_QUEUEING_NANOS / 2;
+        return (first != null && !fitsWindow(first))
+                || (inFlightBytes > BACKLOG_BYTES && loop.nanoTime() - landedNanos < LONGEST_QUEUEING_NANOS / 2);
+    }
+
+    private void updateRoom() {
+        long now = loop.nanoTime();
+        if (now - ranNanos > Fitness.FROZEN_NANOS) room.wasFrozenFor(now - ranNanos);
+        ranNanos = now;
+        countTheLast();
+    }
+
+    /// Only the last parcel grows, and it is counted when that matters, which spares each operation a lock.
+    private void countTheLast() {
+        Parcel last = queued.peekLast();
+        if (last != null) count(last);
+    }
+
+    private Parcel newParcel(int bytes) {
+        var parcel = new Parcel(bytes, loop.nanoTime());
+        permits.put(parcel, room.begin(0));
+        return parcel;
+    }
+
+    private void count(Parcel parcel) {
+        requireNonNull(permits.get(parcel)).waits(parcel.count());
+    }
+
+    private Headroom.Permit release(Parcel parcel) {
+        return requireNonNull(permits.remove(parcel));
     }
 
     /// Whether the window may soon hold up what is queued.
@@ -191,7 +221,7 @@ public final class Outbox {
         var random = environment.random();
         var nonce = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
         var opening = Batch.opening(domain, signer, environment.bank(), previousOpening, nonce, branch);
-        send(new Parcel(0, loop.nanoTime()), opening);
+        send(newParcel(0), opening);
         return opening.hash();
     }
 
@@ -208,7 +238,8 @@ public final class Outbox {
                 && last.sizeBytes() + bytes <= Limits.BATCH_BYTES
                 && (last.count() + count <= HELD_BATCH_OPERATIONS || !isHeld);
         if (fits) return;
-        queued.add(new Parcel(bytes, loop.nanoTime()));
+        countTheLast();
+        queued.add(newParcel(bytes));
     }
 
     /// Adds an operation whose id is new, after [#makeRoom].
@@ -233,12 +264,12 @@ public final class Outbox {
                 planFlush(waitNanos);
                 return;
             }
-            long heldNanos = flood.admit(Flood.BYTES_OF_AN_OPERATION * next.count(), loop.nanoTime());
+            long heldNanos = flood.nanosToWait(next.count(), loop.nanoTime());
             if (heldNanos > 0) {
                 planFlush(heldNanos);
                 return;
             }
-            queued.remove();
+            count(queued.remove());
             queuedOperations -= next.count();
             long intervalNanos =
                     pace.untilTick(pace.intervalNanos(oldestAgeNanos()), settings.batchTick(), loop.wallNanos());
@@ -264,12 +295,8 @@ public final class Outbox {
         inFlightByHash.remove(parcel.batch().hash());
         inFlightBytes -= parcel.batch().sizeBytes();
         inFlightOperations -= parcel.batch().count();
-        limit.certified(parcel.batch().count(), loop.nanoTime() - parcel.begunNanos(), loop.nanoTime());
-        if (parcel.batch().count() > 0)
-            flood.answered(
-                    Flood.BYTES_OF_AN_OPERATION * parcel.batch().count(),
-                    loop.nanoTime() - parcel.begunNanos(),
-                    loop.nanoTime());
+        release(parcel).finish();
+        if (parcel.batch().count() > 0) flood.paid(loop.nanoTime());
         long sinceLastNanos = loop.nanoTime() - landedNanos;
         landedNanos += sinceLastNanos;
         if (sinceLastNanos >= SHED_AFTER_NANOS) landingSinceNanos = landedNanos;
@@ -336,6 +363,7 @@ public final class Outbox {
     /// Ends this life's signing, and returns its batches that may still apply until the next opening does.
     Map<Hash, Parcel> abandon() {
         abandoned = true;
+        queued.forEach(parcel -> release(parcel).drop());
         queued.clear();
         queuedOperations = 0;
         return inFlightByHash;
@@ -362,7 +390,7 @@ public final class Outbox {
     /// only as fast as certificates come back, which doubles it with each round trip.
     private boolean outrunsLedger(long operations) {
         int least = Math.max(settings.maxBatchOperations(), settings.maxQueuedOperations() / LEAST_WINDOW_DIVISOR);
-        return operations > least && operations > limit.earned(loop.nanoTime());
+        return operations > least && operations > room.earned();
     }
 
     private long oldestAgeNanos() {

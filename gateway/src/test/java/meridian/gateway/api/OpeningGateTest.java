@@ -14,18 +14,18 @@ import meridian.server.http.Gate;
 import meridian.server.http.HttpError;
 import org.junit.jupiter.api.Test;
 
-class SlowStartTest {
+class OpeningGateTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
-    private static final long REFUSAL_NANOS = SlowStart.WITHOUT_QUORUM.toNanos();
+    private static final long REFUSAL_NANOS = OpeningGate.WITHOUT_QUORUM.toNanos();
 
-    private final SlowStart start = new SlowStart(0);
+    private final OpeningGate start = new OpeningGate(() -> 0);
     private GatewayState state = GatewayState.OPENING;
     private boolean hasQuorum;
 
     @Test
     void onlyLargeWritesWaitForTheOpening() {
         assertFalse(starts(write(), 0));
-        assertEquals(0, write().nanosToWait(SlowStart.LARGE_BYTES - 1, 0));
+        assertEquals(0, write().nanosToWait(OpeningGate.LARGE_BYTES - 1, 0));
     }
 
     @Test
@@ -41,11 +41,11 @@ class SlowStartTest {
     }
 
     @Test
-    void aBacklogStartsWithOneWriteAndDoublesWithEachRoundOfAnswers() {
+    void aBacklogStartsWithOneWriteAndGrowsWithEachRoundOfAnswers() {
         assertEquals(List.of(), startedOfTwenty());
         state = GatewayState.WRITING;
 
-        for (int expected : new int[] {1, 2, 4, 8, 16, 20}) {
+        for (int expected : new int[] {1, 2, 6, 18, 20}) {
             List<Gate> started = startedOfTwenty();
             assertEquals(expected, started.size());
             started.forEach(Gate::leave);
@@ -62,7 +62,7 @@ class SlowStartTest {
     @Test
     void norOnceTheStartIsOver() {
         assertFalse(starts(write(), 0));
-        assertTrue(starts(write(), SlowStart.LENGTH.toNanos()));
+        assertTrue(starts(write(), OpeningGate.LENGTH.toNanos()));
     }
 
     private List<Gate> startedOfTwenty() {
@@ -77,6 +77,6 @@ class SlowStartTest {
     }
 
     private static boolean starts(Gate gate, long now) {
-        return gate.nanosToWait(SlowStart.LARGE_BYTES, now) == 0;
+        return gate.nanosToWait(OpeningGate.LARGE_BYTES, now) == 0;
     }
 }

@@ -1,4 +1,4 @@
-package meridian.server.http;
+package meridian.protocol.flow;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,18 +7,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
-/// A server that takes a request of 100 KB each millisecond, on a simulated clock.
-class BacklogTest {
+/// A server that takes an array of 1,000 each millisecond, on a simulated clock.
+class BankHeadroomTest {
     private static final long MILLI = 1_000_000;
-    private static final int BYTES = 100_000;
+    private static final int COST = 1000;
 
-    private record Open(Backlog.Entry entry, long sinceMs) {}
+    private record Open(Headroom.Permit permit, long sinceMs) {}
 
     private record Span(int served, int refused, long longestWaitMs) {}
 
-    private final Backlog backlog = new Backlog(0);
     private final ArrayDeque<Open> open = new ArrayDeque<>();
     private long nowMs;
+    private final Headroom room = new Headroom(Bounds.WRITES, () -> nowMs * MILLI);
     private long leastWaitMs = 20;
 
     @Test
@@ -55,20 +55,22 @@ class BacklogTest {
 
     @Test
     void aBodyThatComesSlowlyKeepsNobodyOut() {
-        backlog.enter(8 << 20);
+        room.take(Bounds.WRITES.least() / 2);
         assertEquals(0, run(3000, 0.01, 1).refused);
 
-        backlog.enter(1).turnedAway(nowMs * MILLI);
+        room.take(1).turnAway();
         run(100, 0.01, 1);
         assertEquals(0, run(3000, 0.01, 1).refused);
     }
 
     @Test
     void whatAHandlerTurnsAwayShutsTheDoorForAMoment() {
-        backlog.enter(BYTES).turnedAway(0);
+        room.take(COST).turnAway();
 
-        assertTrue(backlog.refuses(10 * MILLI));
-        assertFalse(backlog.refuses(100 * MILLI));
+        nowMs = 10;
+        assertFalse(room.admits(COST));
+        nowMs = 100;
+        assertTrue(room.admits(COST));
     }
 
     private Span run(int millis, double offeredEachMs, int servedEachMs) {
@@ -77,16 +79,15 @@ class BacklogTest {
         long longestMs = 0;
         for (int step = 0; step < millis; step++, nowMs++) {
             for (int i = (int) (step * offeredEachMs); i < (int) ((step + 1) * offeredEachMs); i++) {
-                if (backlog.refuses(nowMs * MILLI)) {
+                if (!room.admits(COST)) {
                     refused++;
                 } else {
-                    open.add(new Open(backlog.enter(BYTES), nowMs));
-                    open.getLast().entry.waits(BYTES, nowMs * MILLI);
+                    open.add(new Open(room.begin(COST), nowMs));
                 }
             }
             if (servedEachMs > 0 && !open.isEmpty() && nowMs - open.element().sinceMs >= leastWaitMs) {
                 longestMs = Math.max(longestMs, nowMs - open.element().sinceMs);
-                open.remove().entry.served(nowMs * MILLI);
+                open.remove().permit.finish();
                 served++;
             }
         }

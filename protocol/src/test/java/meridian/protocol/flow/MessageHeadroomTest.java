@@ -1,16 +1,15 @@
-package meridian.gateway.api;
+package meridian.protocol.flow;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /// One thread, a millisecond at a time.
-class LagTest {
+class MessageHeadroomTest {
     private long nowMs;
-    private final Lag lag = new Lag(() -> nowMs * 1_000_000);
+    private final Headroom room = new Headroom(Bounds.MESSAGES, () -> nowMs * 1_000_000);
     private final ArrayDeque<Runnable> thread = new ArrayDeque<>();
     private int served;
     private int refused;
@@ -27,14 +26,14 @@ class LagTest {
     }
 
     private void offer() {
-        if (lag.refuses(() -> CompletableFuture.runAsync(() -> {}, thread::add))) {
+        if (!room.admits(Bounds.OFFER_COST)) {
             refused++;
             return;
         }
         long sinceMs = nowMs;
-        lag.count(1);
+        Headroom.Permit permit = room.begin(Bounds.OFFER_COST);
         thread.add(() -> {
-            lag.count(-1);
+            permit.finish();
             served++;
             longestMs = Math.max(longestMs, nowMs - sinceMs);
         });
@@ -53,8 +52,17 @@ class LagTest {
     }
 
     @Test
-    void aPauseRefusesNothingAndNeitherDoPayeesThatThinkLong() {
-        lag.count(50_000);
+    void norDoesColdCodeThatSoonKeepsUp() {
+        run(1000, 1, 0);
+        assertEquals(0, refused);
+        run(1000, 1, 1);
+        assertEquals(0, refused);
+        run(3000, 1, 2);
+        assertEquals(0, refused);
+    }
+
+    @Test
+    void aPauseRefusesNothing() {
         run(1000, 1, 3);
         assertEquals(0, refused);
         run(250, 1, 0);

@@ -1,18 +1,20 @@
 package meridian.gateway.api;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import meridian.client.GatewayState;
 import meridian.client.GatewayStatus;
+import meridian.protocol.flow.Bounds;
+import meridian.protocol.flow.Headroom;
 import meridian.server.http.Gate;
 import meridian.server.http.HttpError;
+import org.jspecify.annotations.Nullable;
 
-/// Lets the backlog of an outage into a process that has just started, a little at first. Cold code is many times
-/// slower, so all of it at once would hold up the members' loading, the other banks' openings and every small call.
-///
-/// A large write stays unparsed while its bank is opening. If one has had to wait for that, they then start one at a
-/// time, and each answer makes room for two. Any thread may call it. See `journal/ten-seconds.md`.
-final class SlowStart {
+/// Keeps large writes unparsed while their bank opens, in a process that has just started. Cold code is many times
+/// slower, so the backlog of an outage would hold up the members' loading, the other banks' openings and every small
+/// call. That backlog then starts as fast as it [earns][Headroom#earned] room. See `journal/ten-seconds.md`.
+final class OpeningGate {
     /// About 150 transfers.
     static final int LARGE_BYTES = 16 << 10;
 
@@ -25,11 +27,12 @@ final class SlowStart {
     private static final long NAP_NANOS = 25_000_000;
 
     private final long endNanos;
+    private final Headroom started;
     private boolean hasBacklog;
-    private int room = 1;
 
-    SlowStart(long now) {
-        endNanos = now + LENGTH.toNanos();
+    OpeningGate(LongSupplier clock) {
+        endNanos = clock.getAsLong() + LENGTH.toNanos();
+        started = new Headroom(Bounds.BACKLOG_OF_AN_OUTAGE, clock);
     }
 
     /// @param timeout the caller's, of which at most half is spent here
@@ -42,7 +45,7 @@ final class SlowStart {
         private final long patienceNanos;
         private boolean hasAsked;
         private long sinceNanos;
-        private volatile boolean holdsRoom;
+        private volatile Headroom.@Nullable Permit permit;
 
         Write(Supplier<GatewayStatus> bank, long patienceNanos) {
             this.bank = bank;
@@ -51,9 +54,9 @@ final class SlowStart {
 
         @Override
         public long nanosToWait(int bodyBytes, long now) {
-            if (bodyBytes < LARGE_BYTES || now - endNanos >= 0 || holdsRoom) return 0;
+            if (bodyBytes < LARGE_BYTES || now - endNanos >= 0 || permit != null) return 0;
             GatewayStatus status = bank.get();
-            synchronized (SlowStart.this) {
+            synchronized (OpeningGate.this) {
                 if (!hasAsked) sinceNanos = now;
                 hasAsked = true;
                 return mayStart(status, now - sinceNanos) ? 0 : NAP_NANOS;
@@ -70,18 +73,15 @@ final class SlowStart {
         }
 
         private boolean takeRoom() {
-            holdsRoom = room > 0;
-            if (holdsRoom) room--;
-            return holdsRoom;
+            if (!started.admits(Bounds.ARRAY_COST)) return false;
+            permit = started.begin(Bounds.ARRAY_COST);
+            return true;
         }
 
         @Override
         public void leave() {
-            if (!holdsRoom) return;
-            synchronized (SlowStart.this) {
-                holdsRoom = false;
-                room += 2;
-            }
+            Headroom.Permit held = permit;
+            if (held != null) held.finish();
         }
     }
 }

@@ -1,4 +1,4 @@
-package meridian.server.http;
+package meridian.protocol.flow;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,29 +15,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /// A server on four cores that answers writes in their order, on a simulated clock. A quiet party pays
 /// twice a second throughout, and must never be refused.
-class WorkloadTest {
+class ProcessHeadroomTest {
     private static final long MILLI = 1_000_000;
-    private static final int SINGLE = 500;
-    private static final int FILE = 21 * 6_000_000;
+    private static final int SINGLE = 5;
+    private static final int FILE = 240_000;
 
-    private record Open(Workload.Job job, long sinceMs) {}
+    private record Open(Headroom.Permit permit, long sinceMs) {}
 
     private record Span(int served, int refused, long longestWaitMs) {}
 
-    private final Workload workload = new Workload(4, 0);
-    private final Workload.Share quiet = workload.newShare();
-    private final List<Workload.Share> others =
-            Stream.generate(workload::newShare).limit(250).toList();
+    private long nowMs;
+    private final Headroom process = new Headroom(Bounds.writesOn(4), () -> nowMs * MILLI);
+    private final Headroom quiet = newPart();
+    private final List<Headroom> others =
+            Stream.generate(this::newPart).limit(250).toList();
     private final ArrayDeque<Open> open = new ArrayDeque<>();
     private int busyParties = others.size();
-    private int bytes = SINGLE;
-    private long nowMs;
+    private int cost = SINGLE;
     private long leastWaitMs = 20;
 
     @ParameterizedTest
-    @CsvSource({"1, 500", "30, 500", "250, 50000"})
-    void tenTimesTheCapacityIsRefusedAndTheRestIsServedSoonAtTheFullRate(int parties, int bytesOfEach) {
-        bytes = bytesOfEach;
+    @CsvSource({"1, 5", "30, 5", "250, 100"})
+    void tenTimesTheCapacityIsRefusedAndTheRestIsServedSoonAtTheFullRate(int parties, int costOfEach) {
+        cost = costOfEach;
         busyParties = parties;
         Span first = run(8000, 20, 2);
         assertTrue(first.longestWaitMs < 4000, first.toString());
@@ -89,16 +90,16 @@ class WorkloadTest {
     }
 
     @Test
-    void andAWarmOneFewerThanItHasCores() {
-        run(600_000, 1, 2);
+    void andOneThatHasLatelyBeenQuickBeginsMore() {
+        cost = 100;
+        run(5000, 2, 2);
         assertEquals(3, filesBegun());
     }
 
     @Test
     void aPartyWhoseWritesHangTakesOnlyItsOwnRoom() {
-        Workload.Share hung = workload.newShare();
-        assertTrue(
-                Stream.generate(() -> hung.tryStart(FILE, 0) == null).limit(10).anyMatch(refused -> refused));
+        Headroom hung = newPart();
+        assertTrue(Stream.generate(() -> tryBegin(hung, FILE) == null).limit(10).anyMatch(refused -> refused));
         assertEquals(0, run(10_000, 10, 20).refused);
     }
 
@@ -109,13 +110,21 @@ class WorkloadTest {
         run(4000, 1, 1);
         for (int second = 0; second < 20; second++) {
             run(1000, 1, 1);
-            assertTrue(quiet.admits(FILE / 20, nowMs * MILLI), "refused at " + nowMs + " ms");
+            assertTrue(quiet.admits(FILE / 20), "refused at " + nowMs + " ms");
         }
+    }
+
+    private Headroom newPart() {
+        return process.newPart(Bounds.WRITES);
+    }
+
+    private static Headroom.@Nullable Permit tryBegin(Headroom part, long cost) {
+        return part.admits(cost) ? part.begin(cost) : null;
     }
 
     private long filesBegun() {
         return others.stream()
-                .map(_ -> workload.newShare().tryStart(FILE, nowMs * MILLI))
+                .map(_ -> tryBegin(newPart(), FILE))
                 .filter(job -> job != null)
                 .count();
     }
@@ -126,14 +135,14 @@ class WorkloadTest {
         long longestMs = 0;
         for (int step = 0; step < millis; step++, nowMs++) {
             for (int i = 0; i < offeredEachMs; i++) {
-                var job = others.get((step * offeredEachMs + i) % busyParties).tryStart(bytes, nowMs * MILLI);
+                var job = tryBegin(others.get((step * offeredEachMs + i) % busyParties), cost);
                 if (job == null) refused++;
                 else open.add(new Open(job, nowMs));
             }
             if (nowMs % 500 == 0) payQuietly();
             for (int i = 0; i < servedEachMs && !open.isEmpty() && nowMs - open.element().sinceMs >= leastWaitMs; i++) {
                 longestMs = Math.max(longestMs, nowMs - open.element().sinceMs);
-                open.remove().job.answered(nowMs * MILLI);
+                open.remove().permit.finish();
                 served++;
             }
         }
@@ -141,7 +150,7 @@ class WorkloadTest {
     }
 
     private void payQuietly() {
-        Workload.Job job = quiet.tryStart(SINGLE, nowMs * MILLI);
+        var job = tryBegin(quiet, SINGLE);
         assertNotNull(job, "the quiet party was refused at " + nowMs + " ms");
         open.add(new Open(job, nowMs));
     }
