@@ -1,4 +1,5 @@
 """One run: the load, the fault in the middle of it, and what one member saw meanwhile."""
+import contextlib
 import json
 import shlex
 import signal
@@ -13,6 +14,7 @@ from loaded_cluster import INTO_TURN_S, await_turn
 
 from .cluster import Sites
 from .cpu import Sample
+from .limp import Limp
 from .report import Run
 
 PATIENCE_S = 600
@@ -36,6 +38,29 @@ class Drill:
         benches = self._start_load()
         self._began_s = time.monotonic()
         say("Measuring")
+        with contextlib.closing(Limp()) as limp:
+            self._make_limp(limp)
+            self._measure()
+        say("Checking")
+        for bench in benches:
+            bench.wait(PATIENCE_S)
+        run.check_s = self._now_s() - self._options.seconds
+        if not (result := (sites.work / "bench-1.out").read_text()):
+            raise SystemExit("sites: bench gave no result: " + sites.notes_of("bench-1"))
+        run.result = json.loads(result)
+        return run
+
+    def _make_limp(self, limp: Limp) -> None:
+        """The members are as far apart in the order of the sites as they can be."""
+        options, run = self._options, self._run
+        run.standbys = [name for name in self._sites.hosts if name.startswith("standby")]
+        run.limping = [self._members[number * len(self._members) // options.limp] for number in range(options.limp)]
+        run.limping += run.standbys[:options.limp_standbys]
+        for name in run.limping:
+            limp.add(self._sites.pids[name])
+
+    def _measure(self) -> None:
+        sites, run = self._sites, self._run
         run.samples.append(Sample(sites.pids))
         end_s = self._options.seconds - LAST_SAMPLE_EARLY_S
         if self._options.fault != "none" or self._options.kill_writer:
@@ -50,14 +75,6 @@ class Drill:
                 raise SystemExit("sites: the leader's turn came only after the load; give more --seconds")
         self._watch_until(end_s)
         run.samples.append(Sample(sites.pids))
-        say("Checking")
-        for bench in benches:
-            bench.wait(PATIENCE_S)
-        run.check_s = self._now_s() - self._options.seconds
-        if not (result := (sites.work / "bench-1.out").read_text()):
-            raise SystemExit("sites: bench gave no result: " + sites.notes_of("bench-1"))
-        run.result = json.loads(result)
-        return run
 
     def _now_s(self) -> float:
         return time.monotonic() - self._began_s
@@ -91,7 +108,8 @@ class Drill:
         is_dark = options.fault == "dark"
         wanted = options.site or [SITE_NAMES[site] for site, count in enumerate(seats) if count == max(seats) or not is_dark]
         leader = await_turn(sites.deployment, self._witness,
-                            [name for name in self._members if SITE_NAMES[sites.site_of(name)] in wanted])
+                            [name for name in self._members
+                             if SITE_NAMES[sites.site_of(name)] in wanted and name not in self._run.limping])
         due_s = self._now_s() + INTO_TURN_S
         site = sites.site_of(leader)
         struck = [name for name in self._members if sites.site_of(name) == site] if is_dark else [leader]
@@ -135,6 +153,9 @@ class Drill:
                 if run.committee and seated:
                     run.swaps += len(seated)
                     left = sorted(set(run.committee) - set(status["committee"]))
+                    run.left_s |= {name: self._now_s() for name in left if name not in run.left_s}
+                    if set(run.standbys) - set(run.limping) - set(status["committee"]) - set(run.left_s):
+                        run.seated_in_error += [name for name in seated if name in run.limping]
                     self._note(f"epoch {status['epoch']}: {' '.join(seated)} for {' '.join(left)}")
                 run.committee = status["committee"]
             time.sleep(WATCH_EVERY_S)

@@ -1,11 +1,13 @@
 """What a run came to, as text. The most telling lines come last."""
 import itertools
+import math
 import statistics
 from dataclasses import dataclass, field
 from typing import Any
 
 from .cpu import Sample
 
+LIMP_LIMIT_S = 15
 SHOWN_BEFORE_S = 0.75
 SHOWN_AFTER_S = 2.5
 LEAST_CORES_SHOWN = 0.015
@@ -22,6 +24,10 @@ class Run:
     events: list[tuple[float, str]] = field(default_factory=list)
     committee: list[str] = field(default_factory=list)
     struck: list[str] = field(default_factory=list)
+    standbys: list[str] = field(default_factory=list)
+    limping: list[str] = field(default_factory=list)
+    left_s: dict[str, float] = field(default_factory=dict)
+    seated_in_error: list[str] = field(default_factory=list)
     has_fault: bool = False
     swaps: int = 0
     check_s: float = 0
@@ -46,6 +52,17 @@ def misses(run: Run, limit_ms: int, plain_limit_ms: int) -> list[str]:
         found += [f"a payment waited {waits['max_ms']} ms, and the limit is {limit}"
                   for waits, limit in ((result, limit_ms), (result.get("plain"), plain_limit_ms))
                   if waits and waits["max_ms"] > limit]
+    return found + _misses_of_seats(run)
+
+
+def _misses_of_seats(run: Run) -> list[str]:
+    """Version 4 of the rules allows one swap for slowness in 30 s, so only the first is timed."""
+    found = [f"{name} limps, and was seated while a sound standby waited" for name in run.seated_in_error]
+    members = [name for name in run.limping if name not in run.standbys]
+    if members and set(run.standbys) - set(run.limping) and not any(run.left_s.get(name, math.inf) <= LIMP_LIMIT_S for name in members):
+        found.append(f"no member that limps was replaced within {LIMP_LIMIT_S} s")
+    if not members and not run.has_fault:
+        found += [f"{name} lost its seat with no fault" for name in run.left_s]
     return found
 
 
@@ -127,6 +144,9 @@ def _summary(run: Run) -> str:
                "member_cores": f"{statistics.mean([cores[name] for name in _steady_members(run)] or [0]):.2f}",
                "all_cores": f"{sum(cores.values()):.1f}",
                "stolen": f"{(last.stolen_s - first.stolen_s) / (last.at_s - first.at_s):.1f}", "check_s": round(run.check_s)}
+    if run.limping:
+        figures["limped_s"] = "/".join(f"{run.left_s[name]:.1f}" if name in run.left_s else "on"
+                                       for name in run.limping if name not in run.standbys)
     if "timed_out" in result:
         figures |= _of_messages(result)
     if plain := result.get("plain"):

@@ -82,7 +82,14 @@ public final class Replica implements Part {
         catchup = new Catchup(platform, follower, config.identity(), config.formerKeys(), new AboveCatchup());
         ordering = new Ordering(
                 platform, domain, name, config.ordering(), follower.blocks().annals(), new BeneathOrdering());
-        membership = new Membership(platform, domain, name, config.identity(), new Keys(), catchup::isCurrent);
+        membership = new Membership(
+                platform,
+                domain,
+                name,
+                config.identity(),
+                new Keys(),
+                config.ordering().timing(),
+                catchup::isCurrent);
         accountability =
                 new Accountability(platform, genesis, config.scheme(), name, config.witness(), new AroundAudit());
         catchup.inspectWith(accountability::inspect);
@@ -181,6 +188,11 @@ public final class Replica implements Part {
     @Override
     public void disconnected(Peer peer) {
         for (Part part : parts) part.disconnected(peer);
+    }
+
+    @Override
+    public void refused(Peer peer) {
+        for (Part part : parts) part.refused(peer);
     }
 
     /// Whether it waits for a restart that its bank has signed.

@@ -107,6 +107,11 @@ public final class Monitor {
             public void disconnected(Peer peer) {
                 receiver.disconnected(peer);
             }
+
+            @Override
+            public void refused(Peer peer) {
+                receiver.refused(peer);
+            }
         };
     }
 

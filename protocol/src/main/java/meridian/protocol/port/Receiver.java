@@ -29,4 +29,7 @@ public interface Receiver {
 
     /// A hint that the peer is gone, which may be wrong.
     default void disconnected(Peer peer) {}
+
+    /// The peer's host has answered that nothing listens at its port. This may come again at every attempt.
+    default void refused(Peer peer) {}
 }

@@ -14,22 +14,35 @@ import meridian.protocol.vote.Signed;
 
 /// What this node has seen for itself of one member. No third party's word enters it, so no liar can frame anyone.
 final class Conduct {
-    /// A member whose results are this far behind is of no use to a quorum.
-    private static final long ABSENT_LAG_NANOS = Duration.ofSeconds(2).toNanos();
-
     private static final int MAX_WAITING = 2048;
     /// Time spent keeping up pays off this many times as much absence, so restarts that are far apart never add up.
     private static final int RECOVERY_RATE = 4;
 
-    /// A lying leader can make any member late by keeping blocks from it, so lateness is excused for this long after
-    /// the member has blamed the leader. A liar that always does so keeps a seat in which it delays nobody.
+    /// A lying leader can make any member lag by keeping blocks from it, so lag is excused for this long after the
+    /// member has blamed the leader. A liar that always does so keeps a seat in which it delays nobody.
     private static final long EXCUSE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /// For this long after a pause or a restart a member may be catching up, and its time counts at a slower pace.
+    /// So one outage costs no seat, and many in a row do.
+    private static final long CATCH_UP_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /// A member may limp for this part of `slowness_millis`, and be in and out for all of it.
+    static final int PATIENCE_DIVISOR = 4;
+
+    /// How long a member whose port refuses must be silent before it counts as stopped.
+    private static final long STOPPED_NANOS = Duration.ofMillis(500).toNanos();
+
+    /// A link that keeps breaking earns the time to warm up only once in so many times its length.
+    private static final int WARM_UPS_APART = 4;
+
+    private static final long ABSURD_TRIP_NANOS = Duration.ofMinutes(1).toNanos();
 
     /// How long a member may take to start after an outage, in time that the ledger runs.
     private static final long START_NANOS = Duration.ofMinutes(1).toNanos();
 
     private final Member member;
     private final Inbox inbox = new Inbox();
+    private final Gait gait;
     private final List<Signed<Commit>> ahead = new ArrayList<>();
     private final long seatedAtHeight;
     private long signedHeight;
@@ -38,13 +51,22 @@ final class Conduct {
     private long absentNanos;
     private long lateNanos;
     private long excusedNanos;
+    private long catchingUpNanos;
+    private long unsignedNanos;
+    private long syncNanos;
+
+    /// For how long the ledger has run since it was seated, or since it last started if it has.
+    private long warmNanos;
+
+    private boolean hasRestarted;
 
     /// While it has yet to come back from an outage, the first height after that outage. Otherwise zero.
     private long resumedHeight;
 
     private long startingNanos;
 
-    Conduct(Member member, long seatedAtHeight) {
+    Conduct(Member member, long seatedAtHeight, Duration heartbeatInterval) {
+        this.gait = new Gait(heartbeatInterval);
         this.member = member;
         this.seatedAtHeight = seatedAtHeight;
         this.signedHeight = seatedAtHeight;
@@ -58,12 +80,23 @@ final class Conduct {
         return inbox;
     }
 
+    Gait gait() {
+        return gait;
+    }
+
+    /// What the member last said of its disk.
+    long syncNanos() {
+        return syncNanos;
+    }
+
     /// Compares the member's COMMITs with this node's own. It checks at most two signatures: the highest result that
     /// agrees, and one that does not.
-    void review(OwnResults own, SigningDomain domain) {
+    void review(OwnResults own, SigningDomain domain, Parameters parameters) {
         Inbox.Mail mail = inbox.take();
         if (mail.heard()) silentNanos = 0;
-        if (mail.blamesLeader()) excusedNanos = EXCUSE_NANOS;
+        mail.beats().forEach(this::note);
+        if (silentNanos >= Gait.PAUSE_NANOS) catchingUpNanos = CATCH_UP_NANOS;
+        if (mail.disconnected() && hasSigned()) allowForARestart(parameters);
         ahead.addAll(mail.commits());
         Signed<Commit> agreeing = null;
         Signed<Commit> differing = null;
@@ -74,11 +107,28 @@ final class Conduct {
             else if (ours.height()
                     > (agreeing == null ? signedHeight : agreeing.statement().height())) agreeing = signed;
         }
-        if (agreeing != null && isSigned(agreeing, domain))
+        if (agreeing != null && isSigned(agreeing, domain)) {
             signedHeight = agreeing.statement().height();
+            unsignedNanos = 0;
+        }
         contradicted = contradicted || (differing != null && isSigned(differing, domain));
         ahead.removeIf(signed -> signed.statement().height() <= own.height());
         ahead.subList(0, Math.max(0, ahead.size() - MAX_WAITING)).clear();
+    }
+
+    private void note(Inbox.Beat beat) {
+        syncNanos = beat.syncNanos();
+        gait.beat(beat.arrivedNanos(), syncNanos);
+        long echoNanos = beat.heartbeat().echoNanos();
+        if (echoNanos != 0)
+            gait.roundTrip(Math.min(beat.arrivedNanos() - echoNanos, ABSURD_TRIP_NANOS), beat.arrivedNanos());
+        if (beat.heartbeat().suspects()) excusedNanos = EXCUSE_NANOS;
+    }
+
+    private void allowForARestart(Parameters parameters) {
+        if (hasRestarted && warmNanos < WARM_UPS_APART * nanos(parameters, Parameter.SLOWNESS_MILLIS)) return;
+        hasRestarted = true;
+        warmNanos = 0;
     }
 
     boolean hasSigned() {
@@ -100,7 +150,8 @@ final class Conduct {
         if (resumedHeight == 0) return;
         startingNanos += elapsedNanos;
         if (!isAlongside || signedHeight < resumedHeight) return;
-        if (isStarting()) absentNanos = lateNanos = 0;
+        if (isStarting()) absentNanos = lateNanos = warmNanos = 0;
+        hasRestarted = true;
         resumedHeight = 0;
     }
 
@@ -114,25 +165,46 @@ final class Conduct {
         silentNanos += elapsedNanos;
     }
 
-    /// Counts a stretch of time in which the ledger ran and the member was this far behind.
-    void chargeLag(long elapsedNanos, long lagNanos, Parameters parameters) {
-        chargeAbsence(elapsedNanos, lagNanos >= ABSENT_LAG_NANOS, parameters);
-        boolean late = excusedNanos == 0 && lagNanos > nanos(parameters, Parameter.LATENESS_MILLIS);
+    /// Counts a stretch of time in which the ledger ran and the member was this far behind. One that is heard and
+    /// signs nothing is not late, but absent.
+    void chargeLag(long elapsedNanos, long lagNanos, long nowNanos) {
+        unsignedNanos += elapsedNanos;
+        boolean counts = excusedNanos == 0 && (unsignedNanos < Gait.PAUSE_NANOS || catchingUpNanos > 0);
+        gait.lag(counts ? lagNanos - 2 * syncNanos : 0, nowNanos);
         excusedNanos = Math.max(0, excusedNanos - elapsedNanos);
-        long lateness = late ? elapsedNanos : -elapsedNanos;
-        lateNanos = Math.clamp(lateNanos + lateness, 0, ceiling(parameters, Parameter.SLOWNESS_MILLIS));
+    }
+
+    /// Counts a stretch of time in which the ledger ran, and the member limped or did not.
+    void chargeLimp(long elapsedNanos, boolean limps, long patienceNanos) {
+        warmNanos += elapsedNanos;
+        long countedNanos = catchingUpNanos > 0 ? elapsedNanos / PATIENCE_DIVISOR : elapsedNanos;
+        catchingUpNanos = Math.max(0, catchingUpNanos - elapsedNanos);
+        lateNanos = Math.clamp(lateNanos + (limps ? countedNanos : -countedNanos), 0, ceiling(patienceNanos));
+    }
+
+    /// A JVM is slow until it has compiled its code. A standby has compiled much of that before it is seated.
+    boolean hasLimpedFor(long patienceNanos, Parameters parameters) {
+        return lateNanos >= patienceNanos
+                && warmNanos >= nanos(parameters, Parameter.SLOWNESS_MILLIS) / (hasRestarted ? 1 : 2);
+    }
+
+    /// Whether its process has ended, and no other listens yet. One that is only starting late has not stopped.
+    boolean hasStopped() {
+        return inbox.refuses() && silentNanos >= STOPPED_NANOS && hasSigned() && !isStarting();
     }
 
     void chargeAbsence(long elapsedNanos, boolean absent, Parameters parameters) {
         long absence = absent ? elapsedNanos : -RECOVERY_RATE * elapsedNanos;
-        absentNanos = Math.clamp(absentNanos + absence, 0, ceiling(parameters, Parameter.ABSENCE_MILLIS));
+        absentNanos = Math.clamp(absentNanos + absence, 0, ceiling(nanos(parameters, Parameter.ABSENCE_MILLIS)));
     }
 
-    Optional<Complaint> complaint(Parameters parameters) {
-        if (silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS)) return because(Complaint.Reason.SILENT);
+    /// @param isUrgent whether the ledger cannot wait for a member that has stopped
+    Optional<Complaint> complaint(Parameters parameters, long patienceNanos, boolean isUrgent) {
+        if (silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS) || (isUrgent && hasStopped()))
+            return because(Complaint.Reason.SILENT);
         if (contradicted) return because(Complaint.Reason.CONTRADICTING);
         if (absentNanos >= nanos(parameters, Parameter.ABSENCE_MILLIS)) return because(Complaint.Reason.ABSENT);
-        if (lateNanos >= nanos(parameters, Parameter.SLOWNESS_MILLIS)) return because(Complaint.Reason.SLOW);
+        if (hasLimpedFor(patienceNanos, parameters)) return because(Complaint.Reason.SLOW);
         return Optional.empty();
     }
 
@@ -141,8 +213,8 @@ final class Conduct {
     }
 
     /// A little above the threshold, so that a complaint is steady and still ends soon after its cause.
-    private static long ceiling(Parameters parameters, Parameter millis) {
-        return nanos(parameters, millis) / 10 * 11;
+    private static long ceiling(long thresholdNanos) {
+        return thresholdNanos / 10 * 11;
     }
 
     private Optional<Complaint> because(Complaint.Reason reason) {

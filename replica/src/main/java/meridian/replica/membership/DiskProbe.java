@@ -22,6 +22,7 @@ final class DiskProbe {
 
     private final Loop loop;
     private final Consumer<Runnable> afterSync;
+    private final RecentDelays samples = new RecentDelays(Duration.ofSeconds(3));
     private volatile long durableHeight;
     private Stage stage = Stage.IDLE;
     private long beganNanos;
@@ -31,12 +32,15 @@ final class DiskProbe {
     private long loggingHeight;
     private long loggingSinceNanos;
     private long loggedInNanos;
+    private long sampledNanos;
+    private boolean isSampling;
 
     /// @param afterSync see [VotingKeys#afterSync]
     DiskProbe(Loop loop, Consumer<Runnable> afterSync) {
         this.loop = loop;
         this.afterSync = afterSync;
         this.goodUntilNanos = this.loggingSinceNanos = loop.nanoTime();
+        this.sampledNanos = loop.nanoTime() - FRESH_NANOS;
     }
 
     /// Any thread may call it.
@@ -76,6 +80,23 @@ final class DiskProbe {
     /// How long a vote would have waited for the disk in the last trial.
     long syncNanos() {
         return syncNanos;
+    }
+
+    /// The median of the last few syncs of the signing record, or the age of the one under way if that is more.
+    /// This begins a sync once a second.
+    long sampledSyncNanos() {
+        long nowNanos = loop.nanoTime();
+        if (!isSampling && nowNanos - sampledNanos >= FRESH_NANOS) {
+            isSampling = true;
+            sampledNanos = nowNanos;
+            afterSync.accept(() -> loop.post(this::sampled));
+        }
+        return Math.max(samples.percentileNanos(50), isSampling ? nowNanos - sampledNanos : 0);
+    }
+
+    private void sampled() {
+        samples.add(loop.nanoTime() - sampledNanos, loop.nanoTime());
+        isSampling = false;
     }
 
     private void synced() {

@@ -2,6 +2,7 @@ package meridian.replica.membership;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
 import meridian.replica.timing.Timing;
@@ -10,29 +11,42 @@ import meridian.replica.timing.Timing;
 /// few times a second, so that watching the members never wakes that loop.
 final class Inbox {
     private static final int MAX_COMMITS = 512;
+    private static final int MAX_BEATS = 64;
 
-    record Mail(boolean heard, boolean blamesLeader, List<Signed<Commit>> commits) {}
+    record Beat(Heartbeat heartbeat, long arrivedNanos) {
+        long syncNanos() {
+            return Math.clamp(heartbeat.syncNanos(), 0, Timing.HUNG_SYNC_NANOS);
+        }
+    }
+
+    record Mail(boolean heard, boolean disconnected, List<Beat> beats, List<Signed<Commit>> commits) {}
 
     private final ArrayDeque<Signed<Commit>> commits = new ArrayDeque<>();
+    private final ArrayDeque<Beat> beats = new ArrayDeque<>();
     private volatile boolean heard;
-    private volatile boolean blamesLeader;
-    private volatile long syncNanos;
+    private volatile boolean refuses;
+    private boolean disconnected;
 
     void heard() {
         if (!heard) heard = true;
     }
 
-    void syncsTake(long nanos) {
-        syncNanos = Math.clamp(nanos, 0, Timing.HUNG_SYNC_NANOS);
+    synchronized void disconnected() {
+        disconnected = true;
     }
 
-    /// What the member last said of its disk.
-    long syncNanos() {
-        return syncNanos;
+    void refuses(boolean isRefusing) {
+        refuses = isRefusing;
     }
 
-    void blamesLeader() {
-        blamesLeader = true;
+    /// Whether its port has refused a connection since the last one was open.
+    boolean refuses() {
+        return refuses;
+    }
+
+    synchronized void add(Beat beat) {
+        if (beats.size() == MAX_BEATS) beats.removeFirst();
+        beats.add(beat);
     }
 
     synchronized void add(Signed<Commit> commit) {
@@ -41,9 +55,10 @@ final class Inbox {
     }
 
     synchronized Mail take() {
-        var mail = new Mail(heard, blamesLeader, List.copyOf(commits));
+        var mail = new Mail(heard, disconnected, List.copyOf(beats), List.copyOf(commits));
         heard = false;
-        blamesLeader = false;
+        disconnected = false;
+        beats.clear();
         commits.clear();
         return mail;
     }

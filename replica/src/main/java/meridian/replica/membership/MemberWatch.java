@@ -2,13 +2,20 @@ package meridian.replica.membership;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
+import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.message.ConsensusMessage;
 import meridian.protocol.message.Message;
@@ -16,6 +23,8 @@ import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 
 /// Decides whom this member complains of. Time counts against another member only while the ledger runs and this
 /// node keeps up with it, so neither an outage nor this node's own pause or catching up makes anyone look bad. After
@@ -27,48 +36,64 @@ final class MemberWatch {
     /// quorum then trail it through no fault of theirs, and a standby on a like machine would do no better.
     private static final int BURST_BLOCK_BYTES = 128 << 10;
 
+    /// A member whose results are this far behind is of no use to a quorum.
+    private static final long ABSENT_LAG_NANOS = Duration.ofSeconds(2).toNanos();
+
     /// Even in a burst, a member that has signed nothing this recent is absent.
     private static final long BURST_LAG_NANOS = Duration.ofSeconds(10).toNanos();
 
     private final SigningDomain domain;
     private final String self;
     private final long maxStepNanos;
+    private final Timing timing;
     private final OwnResults own;
+    private final Gait ownGait;
     private volatile SortedMap<String, Conduct> others = Collections.emptySortedMap();
     private volatile SortedMap<String, Long> lagMillis = Collections.emptySortedMap();
     private long lookedNanos;
+    private long usualLatenessNanos;
+    private boolean isSteady;
     private boolean isAtEase;
     private boolean hasJoinedIn;
 
-    /// @param maxStep the most that one look may count; a longer gap is this node's own pause
+    /// @param step the pause between two looks; a much longer gap is this node's own pause
     /// @param startedNanos when this process started
-    MemberWatch(SigningDomain domain, String self, Duration maxStep, long startedNanos) {
+    MemberWatch(SigningDomain domain, String self, Duration step, Timing timing, long startedNanos) {
+        this.timing = timing;
+        this.ownGait = new Gait(step);
         this.own = new OwnResults(startedNanos);
         this.domain = domain;
         this.self = self;
-        this.maxStepNanos = maxStep.toNanos();
+        this.maxStepNanos = 2 * step.toNanos();
     }
 
     /// May be called from any thread.
-    void received(String from, Message message) {
+    void received(String from, Message message, LongSupplier clock) {
         Conduct conduct = others.get(from);
         if (conduct == null) return;
         conduct.inbox().heard();
         if (message instanceof ConsensusMessage.Committed(var commit))
             conduct.inbox().add(commit);
-        if (!(message instanceof ConsensusMessage.Heartbeat heartbeat)) return;
-        conduct.inbox().syncsTake(heartbeat.syncNanos());
-        if (heartbeat.suspects()) conduct.inbox().blamesLeader();
+        // View zero marks one that is not sent at the fixed rate.
+        if (message instanceof ConsensusMessage.Heartbeat heartbeat && heartbeat.view() != 0)
+            conduct.inbox().add(new Inbox.Beat(heartbeat, clock.getAsLong()));
+    }
+
+    /// Passes on what the network says of its connection to a node, if that is a member. May be called from any thread.
+    void tell(Peer peer, Consumer<Inbox> news) {
+        Conduct conduct = peer instanceof Peer.Node(String name) ? others.get(name) : null;
+        if (conduct != null) news.accept(conduct.inbox());
     }
 
     /// Members that stay keep their record, so that a second dead member follows the first at once.
     void watch(Committee committee, long height) {
         var next = new TreeMap<String, Conduct>();
+        Duration interval = Duration.ofNanos(timing.nanos(Span.HEARTBEAT_INTERVAL));
         for (Member member : committee.members()) {
             Conduct known = others.get(member.name());
             next.put(
                     member.name(),
-                    known != null && known.member().equals(member) ? known : new Conduct(member, height));
+                    known != null && known.member().equals(member) ? known : new Conduct(member, height, interval));
         }
         others = next.remove(self) == null ? Collections.emptySortedMap() : next;
     }
@@ -90,33 +115,58 @@ final class MemberWatch {
         // Until it has joined in, a process that cannot tell allows for an outage.
         long resumedHeight = Math.max(own.takeResumedHeight(), hasJoinedIn ? 0 : own.heightAfterUnseenOutage());
         if (resumedHeight != 0) others.values().forEach(conduct -> conduct.resumedAt(resumedHeight));
-        others.values().forEach(conduct -> conduct.review(own, domain));
+        others.values().forEach(conduct -> conduct.review(own, domain, parameters));
         hasJoinedIn |= others.values().stream().anyMatch(Conduct::hasSigned);
         boolean isKeepingUp = isKeepingUp(roster.committee(), nowNanos);
         boolean isBurst = own.usualBlockBytes() >= BURST_BLOCK_BYTES;
         isAtEase = isKeepingUp && !isBurst && alongside(nowNanos) == others.size();
+        long patienceNanos = patienceNanos(roster);
+        compareGaits(roster, ownSyncNanos, nowNanos);
         if (isKeepingUp) {
             long usualLagNanos = usualLagNanos(roster.committee(), ownSyncNanos);
             for (Conduct conduct : others.values()) {
                 conduct.chargeSilence(elapsedNanos);
                 long lagNanos = conduct.lagNanos(own, nowNanos);
                 conduct.chargeStart(elapsedNanos, lagNanos < RUNNING_NANOS);
-                if (isBurst) conduct.chargeAbsence(elapsedNanos, lagNanos >= BURST_LAG_NANOS, parameters);
-                else conduct.chargeLag(elapsedNanos, lagNanos - usualLagNanos, parameters);
+                boolean isAbsent = isBurst ? lagNanos >= BURST_LAG_NANOS : lagNanos - usualLagNanos >= ABSENT_LAG_NANOS;
+                conduct.chargeAbsence(elapsedNanos, isAbsent, parameters);
+                conduct.chargeLag(elapsedNanos, lagNanos, nowNanos);
+                boolean limps = !isBurst && Gait.limps(conduct.gait().latenessNanos(), usualLatenessNanos);
+                conduct.chargeLimp(elapsedNanos, limps, patienceNanos);
             }
         }
         lagMillis = lagsOfSigners(nowNanos);
         own.forgetBefore(nowNanos - BURST_LAG_NANOS - Conduct.nanos(parameters, Parameter.LATENESS_MILLIS));
         boolean hasOneToSpare = hasOneToSpare(roster, nowNanos);
+        boolean isUrgent = isUrgent(roster, nowNanos);
         var complaints = others.values().stream()
+                .sorted(Comparator.comparingLong(conduct -> -limpingNanos(conduct, roster)))
                 .filter(conduct -> !(hasOneToSpare && conduct.isStarting()))
-                .flatMap(conduct -> conduct.complaint(parameters).stream())
+                .flatMap(conduct -> conduct.complaint(parameters, patienceNanos, isUrgent).stream())
                 .toList();
         // A slow member still votes, so it stays while a member that does not vote is waiting to be replaced.
         var urgent = complaints.stream()
                 .filter(complaint -> complaint.reason() != Complaint.Reason.SLOW)
                 .toList();
         return urgent.isEmpty() ? complaints : urgent;
+    }
+
+    /// How late a sound member was at the last look.
+    long usualLatenessNanos() {
+        return usualLatenessNanos;
+    }
+
+    /// How late each member is that has limped for long enough to go.
+    Map<String, Long> limpingNanos(Roster roster) {
+        var limping = new HashMap<String, Long>();
+        others.forEach((name, conduct) -> limping.put(name, limpingNanos(conduct, roster)));
+        limping.values().removeIf(nanos -> nanos == 0);
+        return limping;
+    }
+
+    /// Whether this node has lately run without stalls. If not, everybody seems late to it.
+    boolean isSteady() {
+        return isSteady;
     }
 
     /// Whether every member kept up at the last look, and with room to spare.
@@ -127,6 +177,51 @@ final class MemberWatch {
     /// As of the last look, by member. May be called from any thread.
     SortedMap<String, Long> lagMillis() {
         return lagMillis;
+    }
+
+    /// A member is compared with the (f+1)th most punctual, which may be this node. One of those is honest, so liars
+    /// can neither frame nor excuse. By withholding their votes they can make it wait for the farthest, twice.
+    private void compareGaits(Roster roster, long ownSyncNanos, long nowNanos) {
+        List<Gait> gaits = others.values().stream().map(Conduct::gait).toList();
+        long longestTripNanos = Conduct.nanos(roster.parameters(), Parameter.LATENESS_MILLIS);
+        long farthestNanos =
+                gaits.stream().mapToLong(Gait::roundTripNanos).max().orElse(0);
+        long explainedNanos = Math.min(2 * farthestNanos + timing.nanos(Span.BASE_TIMEOUT), longestTripNanos);
+        gaits.forEach(gait -> gait.look(longestTripNanos, explainedNanos, nowNanos));
+        ownGait.beat(nowNanos, 0);
+        ownGait.look(0, 0, nowNanos);
+        isSteady = !Gait.limps(ownGait.usualLatenessNanos(), 0);
+        usualLatenessNanos = LongStream.concat(
+                        LongStream.of(ownGait.latenessNanos() + ownSyncNanos),
+                        gaits.stream().filter(Gait::isKnown).mapToLong(Gait::latenessNanos))
+                .sorted()
+                .limit(roster.committee().faults() + 1L)
+                .max()
+                .orElseThrow();
+    }
+
+    /// It outlasts the turns of all liars, even if they come in a row.
+    private long patienceNanos(Roster roster) {
+        return Math.max(
+                Conduct.nanos(roster.parameters(), Parameter.SLOWNESS_MILLIS) / Conduct.PATIENCE_DIVISOR,
+                (roster.committee().faults() + 1) * timing.nanos(Span.TURN));
+    }
+
+    private long limpingNanos(Conduct conduct, Roster roster) {
+        return conduct.hasLimpedFor(patienceNanos(roster), roster.parameters())
+                ? conduct.gait().usualLatenessNanos()
+                : 0;
+    }
+
+    /// Whether the members that run soundly are a bare quorum. One member alone always has the time to restart, even
+    /// in a committee of four, where every restart would otherwise cost a seat and an epoch.
+    private boolean isUrgent(Roster roster, long nowNanos) {
+        long out = others.values().stream()
+                .filter(conduct -> conduct.hasStopped()
+                        || conduct.lagNanos(own, nowNanos) >= RUNNING_NANOS + 2 * conduct.syncNanos()
+                        || limpingNanos(conduct, roster) > 0)
+                .count();
+        return out >= Math.max(2, roster.committee().faults());
     }
 
     private SortedMap<String, Long> lagsOfSigners(long nowNanos) {
@@ -142,17 +237,16 @@ final class MemberWatch {
     /// One with a slow disk signs them later, by the sync that is under way and its own.
     private boolean isKeepingUp(Committee committee, long nowNanos) {
         long signing = others.values().stream()
-                .filter(conduct -> conduct.lagNanos(own, nowNanos)
-                        < RUNNING_NANOS + 2 * conduct.inbox().syncNanos())
+                .filter(conduct -> conduct.lagNanos(own, nowNanos) < RUNNING_NANOS + 2 * conduct.syncNanos())
                 .count();
         return own.advancedSince(nowNanos - RUNNING_NANOS) && signing > committee.faults();
     }
 
-    /// A result takes up to two syncs to sign. Nobody is late for a disk that is as slow as ours, unless f+1 others
-    /// have quicker ones. One of those is honest, so liars can neither frame nor excuse.
+    /// A result takes up to two syncs to sign. Nobody is absent for a disk that is as slow as ours, unless f+1 others
+    /// have quicker ones.
     private long usualLagNanos(Committee committee, long ownSyncNanos) {
         long othersNanos = others.values().stream()
-                .mapToLong(conduct -> conduct.inbox().syncNanos())
+                .mapToLong(Conduct::syncNanos)
                 .sorted()
                 .skip(committee.faults())
                 .findFirst()

@@ -40,6 +40,7 @@ import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.port.Part;
 import meridian.replica.port.Platform;
+import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// One node's share in keeping the seats filled and spread. A member complains of those that fail it or are
@@ -87,6 +88,7 @@ public final class Membership implements Part {
     private final DiskProbe disk;
     private final Resizing resizing;
     private final MemberWatch watch;
+    private final Tryouts tryouts;
     private final SwapPlanner planner;
     private final StandstillWatch standstill = new StandstillWatch();
     private final Askers askers = new Askers();
@@ -110,6 +112,7 @@ public final class Membership implements Part {
             String self,
             Signer identity,
             VotingKeys keys,
+            Timing timing,
             BooleanSupplier isCurrent) {
         this.loop = platform.loop("membership");
         this.network = platform.network();
@@ -118,11 +121,12 @@ public final class Membership implements Part {
         this.self = self;
         this.identity = identity;
         this.keys = keys;
-        this.watch = new MemberWatch(domain, self, TICK.multipliedBy(2), loop.nanoTime());
+        this.watch = new MemberWatch(domain, self, TICK, timing, loop.nanoTime());
         var roll = new RollCall();
         this.planner = new SwapPlanner(domain, roll);
         this.voice = new Voice(self, identity, domain, network, loop, isCurrent);
         this.disk = new DiskProbe(loop, keys::afterSync);
+        this.tryouts = new Tryouts(voice, disk);
         this.resizing = new Resizing(voice, keys, disk, roll);
     }
 
@@ -134,7 +138,7 @@ public final class Membership implements Part {
     @Override
     public void receive(Peer from, Message message) {
         if (!(from instanceof Peer.Node(String name))) return;
-        watch.received(name, message);
+        watch.received(name, message, loop::nanoTime);
         if (message instanceof MembershipMessage.Attested(var signed)
                 && signed.statement().node().equals(name)) {
             unread.put(name, signed);
@@ -143,7 +147,24 @@ public final class Membership implements Part {
         if (message instanceof MembershipMessage.Pleaded(var signed)) pleas.add(name, signed);
         if (message instanceof MembershipMessage.Concerned(var signed)) concerns.add(name, signed);
         Current now = current;
-        if (now != null) resizing.receive(name, message, now.roster());
+        if (now == null) return;
+        resizing.receive(name, message, now.roster());
+        tryouts.receive(name, message, now.roster());
+    }
+
+    @Override
+    public void connected(Peer peer) {
+        watch.tell(peer, inbox -> inbox.refuses(false));
+    }
+
+    @Override
+    public void disconnected(Peer peer) {
+        watch.tell(peer, Inbox::disconnected);
+    }
+
+    @Override
+    public void refused(Peer peer) {
+        watch.tell(peer, inbox -> inbox.refuses(true));
     }
 
     /// The block log holds everything up to this height. Any thread may call it.
@@ -239,7 +260,9 @@ public final class Membership implements Part {
         if (now == null) return;
         disk.look(now.executed().height());
         List<Attestation.Signed> received = takeUnread();
-        List<Complaint> complaints = watch.look(now.roster(), keys.syncNanos(), loop.nanoTime());
+        List<Complaint> faults = watch.look(now.roster(), keys.syncNanos(), loop.nanoTime());
+        List<Complaint> complaints = faults.isEmpty() ? faults : compare(now).worthMaking(faults);
+        tryouts.tick(now.roster());
         if (now.roster().isSeated(self)) {
             planner.tick(TICK);
             received.forEach(planner::add);
@@ -252,6 +275,15 @@ public final class Membership implements Part {
         }
         if (ticks % TICKS_PER_ROUND == 0) pursueSize(now, complaints);
         if (ticks++ % TICKS_PER_ROUND == 0) offerFreshKey(now);
+    }
+
+    private Comparison compare(Current now) {
+        return new Comparison(
+                now.roster(),
+                watch.usualLatenessNanos(),
+                watch.limpingNanos(now.roster()),
+                standby -> tryouts.latenessNanos(standby, now.roster()),
+                now.state().lostSeats(now.next())::isOnProbation);
     }
 
     /// By the longest waits, so that liars cannot shorten the refill.
@@ -322,9 +354,11 @@ public final class Membership implements Part {
                 watch.lagMillis(),
                 null));
         long wanted = Math.min(leaving.size(), SwapPlanner.mostAtOnce(now.state()));
-        Act.OfSeats swap = planner.replace(leaving, complaints, ready, now.state(), now.next())
+        Act.OfSeats swap = planner.replace(leaving, complaints, ready, compare(now), now.state(), now.next())
                 .orElse(null);
-        if (swap != null && (swap.seats().leaving().size() == wanted || roundsHeld++ >= ROUNDS_TO_GATHER))
+        // A member that stalls cannot tell which standby does, so it lets the others choose first.
+        boolean isSure = watch.isSteady() || ready.size() == 1;
+        if (swap != null && ((isSure && swap.seats().leaving().size() == wanted) || roundsHeld++ >= ROUNDS_TO_GATHER))
             voice.offer(swap.toBytes(), now.roster());
         Duration overdue = TICK.multipliedBy(ticksWanting - TICKS_BEFORE_ALARM);
         pleadFor(planner.heldBack(complaints, overdue, now.state(), now.next()), now);
@@ -344,7 +378,8 @@ public final class Membership implements Part {
     /// Asks the standbys that are better placed whether they are ready, and complains of crowding once one stays so.
     private void spreadSeats(Current now, boolean isComplete) {
         List<Move> wanted = isComplete && watch.isAtEase() ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
-        List<Move> steady = planner.steady(wanted, now.state(), now.next());
+        List<Move> sound = wanted.isEmpty() ? wanted : compare(now).withSoundStandbys(wanted);
+        List<Move> steady = planner.steady(sound, now.state(), now.next());
         if (wanted.isEmpty()) return;
         var complaints = steady.stream()
                 .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Change;
@@ -27,15 +28,16 @@ final class SeatChoice {
         this.lost = state.lostSeats(now);
     }
 
-    /// The best of these standbys for a member's seat, beside the moves that the same act makes. A site with few
-    /// seats comes first, since one that has f leaves no vote to spare when it is lost.
-    Optional<Move> replacement(String member, List<String> standbys, List<Move> beside) {
+    /// The best of these standbys for a member's seat, beside the moves that the same act makes. One that limps
+    /// comes last. A site with few seats comes first, since one that has f leaves no vote to spare when it is lost.
+    Optional<Move> replacement(String member, List<String> standbys, List<Move> beside, Predicate<String> limps) {
         var allowed =
                 standbys.stream().filter(standby -> state.epochAllowance(now).allows(new Move(member, standby)));
         Reseating soFar = Move.together(beside);
         var seating = new Seating(roster, soFar, roster.committee().size());
+        Comparator<String> soundFirst = Comparator.comparing(limps::test);
         Comparator<String> byCrowding = Comparator.comparing(standby -> seating.after(new Move(member, standby)));
-        return best(allowed, soFar, byCrowding.thenComparing(seating.roomiestFirst()))
+        return best(allowed, soFar, soundFirst.thenComparing(byCrowding).thenComparing(seating.roomiestFirst()))
                 .map(standby -> new Move(member, standby));
     }
 

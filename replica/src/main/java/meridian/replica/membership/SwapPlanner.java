@@ -151,6 +151,7 @@ final class SwapPlanner {
             List<String> leaving,
             List<Complaint> complaints,
             List<String> standbys,
+            Comparison comparison,
             MembershipState state,
             Moment now) {
         var choice = new SeatChoice(state, now);
@@ -159,10 +160,13 @@ final class SwapPlanner {
         for (String member : leaving) {
             if (moves.size() == mostAtOnce(state)) break;
             boolean votes = stillVotes(member, complaints, state.roster());
+            boolean isSlow = complaints.contains(new Complaint(member, Complaint.Reason.SLOW))
+                    && state.roster().mayHoldSeat(state.roster().requireNode(member));
             List<String> useful = standbys.stream()
+                    .filter(standby -> !isSlow || comparison.beats(standby, member))
                     .filter(standby -> !votes || keepsAQuorum(moves, new Move(member, standby), state.roster()))
                     .toList();
-            Optional<Move> move = choice.replacement(member, useful, moves);
+            Optional<Move> move = choice.replacement(member, useful, moves, comparison::limps);
             if (move.isEmpty()) continue;
             moves.add(move.get());
             Optional<Act.OfSeats> act = actFor(Move.together(moves), state, now);

@@ -187,7 +187,7 @@ public final class Consortium {
     }
 
     Optional<Move> replacement(String member, List<String> standbys) {
-        return new SeatChoice(state, now).replacement(member, standbys, List.of());
+        return new SeatChoice(state, now).replacement(member, standbys, List.of(), _ -> false);
     }
 
     Act.NewVotingKey newVotingKey(String node, ProvenKey fresh, Signer identity) {

@@ -11,10 +11,14 @@ import meridian.protocol.message.ConsensusMessage.Committed;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.vote.Signed;
+import meridian.replica.timing.Span;
+import meridian.replica.timing.Timing;
 import org.junit.jupiter.api.Test;
 
 class MemberWatchTest {
     private static final Duration STEP = Duration.ofMillis(200);
+    private static final Timing TIMING =
+            Timing.DEFAULT.with(Span.DOUBT, STEP.multipliedBy(2)).with(Span.HEARTBEAT_INTERVAL, STEP);
     private static final int SMALL_BLOCK = 20 << 10;
     private static final int LARGE_BLOCK = 1 << 20;
     private static final long STARTED_MILLIS = 1000;
@@ -24,7 +28,7 @@ class MemberWatchTest {
     private static final int DEAD = Integer.MAX_VALUE;
 
     private final Consortium consortium = new Consortium(1);
-    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP, 0);
+    private final MemberWatch watch = new MemberWatch(consortium.domain, "node-1", STEP, TIMING, 0);
     private final List<Commit> commits = new ArrayList<>();
     private long lostMillis;
     private int lastSigner = 6;
@@ -36,8 +40,8 @@ class MemberWatchTest {
     @Test
     void aMemberThatTrailsABurstKeepsItsSeatUnlessItStaysLateAfterwards() {
         assertEquals(List.of(), run(60, LARGE_BLOCK, LATE));
-        assertEquals(List.of(), run(25, SMALL_BLOCK, LATE));
-        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SLOW)), run(15, SMALL_BLOCK, LATE));
+        assertEquals(List.of(), run(12, SMALL_BLOCK, LATE));
+        assertEquals(List.of(new Complaint("node-7", Complaint.Reason.SLOW)), run(3, SMALL_BLOCK, LATE));
     }
 
     @Test
@@ -96,18 +100,25 @@ class MemberWatchTest {
             commits.add(new Commit(1, height, height + lostMillis, Hash.ZERO, Hash.ZERO, Hash.ZERO, Hash.ZERO, null));
             watch.executed(
                     commits.getLast(), blockBytes, height * STEP.toNanos(), STARTED_MILLIS + height * STEP.toMillis());
-            for (int member = 2; member <= lastSigner; member++) sign(member, height);
+            for (int member = 2; member <= lastSigner; member++) {
+                sign(member, height);
+                beat(member, height);
+            }
             if (height > trailingBlocks) sign(7, height - trailingBlocks);
-            if (trailingBlocks != DEAD) watch.received("node-7", new Heartbeat(1, 1, false, 0, 0, 0, 0));
+            if (trailingBlocks != DEAD) beat(7, height);
             complaints = watch.look(consortium.roster(), 0, height * STEP.toNanos());
         }
         return complaints;
+    }
+
+    private void beat(int member, int height) {
+        watch.received("node-" + member, new Heartbeat(1, 1, false, 0, 0, 0, 0), () -> height * STEP.toNanos());
     }
 
     private void sign(int member, int height) {
         String name = "node-" + member;
         Commit commit = commits.get(height - 1);
         var signed = new Signed<>(commit, member - 1, consortium.domain.sign(consortium.voter(name), commit));
-        watch.received(name, new Committed(signed));
+        watch.received(name, new Committed(signed), () -> 0);
     }
 }

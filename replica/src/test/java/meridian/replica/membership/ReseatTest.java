@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -153,7 +155,7 @@ class ReseatTest {
         var planner = plannerWith(reseat(nodes(5, 6), NONE, nodes(1, 14)));
         assertEquals(
                 new Reseating(nodes(5, 6), List.of("node-11", "node-8")),
-                planner.replace(nodes(5, 6), List.of(), nodes(8, 14), ledger.state, ledger.now)
+                planner.replace(nodes(5, 6), List.of(), nodes(8, 14), allAlike(), ledger.state, ledger.now)
                         .orElseThrow()
                         .seats());
 
@@ -188,7 +190,7 @@ class ReseatTest {
         ledger.assertRefused("needs version 3", ledger.approved(new Change.Resize(13), 10));
         assertTrue(
                 plannerWith(both)
-                                .replace(nodes(1, 2), List.of(), nodes(8, 9), ledger.state, ledger.now)
+                                .replace(nodes(1, 2), List.of(), nodes(8, 9), allAlike(), ledger.state, ledger.now)
                                 .orElseThrow()
                         instanceof Act.Swap);
     }
@@ -235,5 +237,9 @@ class ReseatTest {
 
     private static List<String> nodes(int first, int last) {
         return IntStream.rangeClosed(first, last).mapToObj(i -> "node-" + i).toList();
+    }
+
+    private Comparison allAlike() {
+        return new Comparison(ledger.roster(), 0, Map.of(), _ -> OptionalLong.empty(), _ -> false);
     }
 }

@@ -125,6 +125,11 @@ public final class Hijack {
             public void disconnected(Peer peer) {
                 honest.disconnected(peer);
             }
+
+            @Override
+            public void refused(Peer peer) {
+                honest.refused(peer);
+            }
         };
     }
 

@@ -10,6 +10,7 @@ import meridian.testkit.simulation.machine.SimProcess;
 import meridian.testkit.simulation.machine.Tally;
 import meridian.testkit.simulation.machine.Trace;
 import meridian.testkit.simulation.network.Endpoint;
+import meridian.testkit.simulation.network.Interference;
 import meridian.testkit.simulation.network.Named;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +112,14 @@ public abstract class Host implements Named {
         if (!isPaused()) return;
         note("resumes");
         process().resume();
+    }
+
+    /// Stops its process in bursts of 20 to 160 ms, as other tenants do, with gaps of up to this length between them.
+    public Interference limp(Duration longestGap) {
+        note("limps, with gaps of up to " + longestGap);
+        var limp = new Limp(this, longestGap);
+        limp.stopLater();
+        return limp;
     }
 
     /// See [Machine#setClockError].

@@ -158,13 +158,13 @@ class SwapTest {
         consortium.startTraffic(20);
         SimNode slow = consortium.leader();
         var briefly = consortium.network().delay(envelope -> envelope.isFrom(slow), ofMillis(400));
-        consortium.runFor(ofSeconds(15));
+        consortium.runFor(ofSeconds(5));
         briefly.end();
         consortium.runFor(ofSeconds(20));
         assertEquals(List.of(), acts(consortium));
 
         consortium.network().delay(envelope -> envelope.isFrom(slow), ofMillis(400));
-        consortium.within(ofSeconds(40)).awaitNextCommittee();
+        consortium.within(ofSeconds(15)).awaitNextCommittee();
         assertEquals(List.of("standby-1 takes the seat of " + slow + ", which was slow"), acts(consortium));
     }
 

@@ -3,6 +3,8 @@ package meridian.transport.network;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -157,8 +159,16 @@ final class Dialler implements Stream.Owner, SharedConnections.Waiter {
                 .connect(route.address());
         attempt.addListener(_ -> execute(() -> {
             if (attempt.isSuccess()) begin(attempt.channel());
-            else unreachable(String.valueOf(attempt.cause().getMessage()));
+            else couldNotConnect(attempt.cause());
         }));
+    }
+
+    /// Netty reports its own timeout as a kind of refusal.
+    private void couldNotConnect(Throwable cause) {
+        unreachable(String.valueOf(cause.getMessage()));
+        boolean isRefusal = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+        if (isRefusal && lane == Lane.VOTES && endpoint.isRunning())
+            endpoint.receiver().refused(node.peer());
     }
 
     private void begin(Channel channel) {

@@ -42,8 +42,16 @@ final class Connections {
         if (!endpoints.remove(gone)) return;
         for (Endpoint other : endpoints) {
             boolean silent = machineLost || isCut(gone, other);
-            scheduler.after(silent ? drawTimeout() : dice.millis(1, 20), () -> drop(other, gone));
+            scheduler.after(silent ? drawTimeout() : dice.millis(1, 20), () -> {
+                drop(other, gone);
+                if (!silent && !isListening(gone.identity))
+                    other.process.run(() -> other.receiver.refused(gone.identity));
+            });
         }
+    }
+
+    private boolean isListening(Peer identity) {
+        return endpoints.stream().anyMatch(endpoint -> endpoint.identity.equals(identity));
     }
 
     Interference cut(BiPredicate<String, String> blocks) {

@@ -6,6 +6,7 @@ import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.SimNode;
+import meridian.testkit.simulation.machine.Dice;
 
 /// What befalls processes and their machines.
 final class ProcessFaults {
@@ -60,6 +61,12 @@ final class ProcessFaults {
         Host host = stage.anyHost();
         host.pause();
         stage.later(host::resume);
+    }
+
+    /// Mostly for long enough to lose a seat.
+    static void limp(Stage stage, Dice dice) {
+        SimNode node = dice.pick(stage.consortium.nodes());
+        stage.keepFor(dice.millis(2000, 20_000), node.limp(dice.millis(50, 600)));
     }
 
     static void slowDown(Stage stage) {

@@ -3,6 +3,7 @@ package meridian.testkit.simulation.search;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.ImpatientCallers;
@@ -38,6 +39,11 @@ public final class RandomRun {
 
     private static final int MEDDLING_REMAINDER = 20;
 
+    /// And for those in which nodes limp, by themselves at first and then beside the other faults.
+    private static final int LIMPING_EVERY = 28;
+
+    private static final Set<Long> LIMPING_REMAINDERS = Set.of(5L, 23L, 26L);
+
     private static final double SHARE_OF_EXTENDED_WITH_RUSH = 0.3;
     private static final double SHARE_WITH_DUELS = 0.3;
     private static final double SHARE_WITH_WORST_DAY = 0.1;
@@ -51,6 +57,7 @@ public final class RandomRun {
     private final boolean sendsMessages;
     private final boolean makesOffers;
     private final boolean meddles;
+    private final boolean limps;
     private final Dice dice;
     private final Consortium consortium;
     private final Traffic traffic;
@@ -63,6 +70,7 @@ public final class RandomRun {
         extended = seed % EXTENDED_EVERY == EXTENDED_REMAINDER;
         sendsMessages = seed % MESSAGES_EVERY == MESSAGES_REMAINDER;
         meddles = seed % MEDDLING_EVERY == MEDDLING_REMAINDER;
+        limps = LIMPING_REMAINDERS.contains(seed % LIMPING_EVERY);
         makesOffers = meddles
                 || OFFERS_REMAINDER_BY_DIVISOR.entrySet().stream()
                         .anyMatch(each -> seed % each.getKey() == each.getValue());
@@ -102,6 +110,7 @@ public final class RandomRun {
         traffic.start(consortium.banks(), (double) dice.scale(3, 30));
         consortium.runFor(dice.millis(50, 1000));
         if (dice.chance(0.15)) DiskFaults.rollBackInPlainSight(stage);
+        if (limps) startLimping();
         strike();
         consortium.hosts().forEach(Host::requireBoundedMemory);
         consortium.note("ends, and a bare quorum is healed");
@@ -116,6 +125,13 @@ public final class RandomRun {
         settle();
         if (extras.chance(SHARE_WITH_WORST_DAY)) WorstDay.strike(stage, extras);
         return Counts.of(consortium, resumed).plus(new Counts(Map.of(Counts.Measure.OFFERS_PAID, offersPaid)));
+    }
+
+    private void startLimping() {
+        Dice limping = extras.fork();
+        ProcessFaults.limp(stage, limping);
+        stage.repeat(() -> limping.millis(1000, 8000), () -> ProcessFaults.limp(stage, limping));
+        consortium.runFor(limping.millis(2000, 10_000));
     }
 
     private OfferTraffic startOffers() {

@@ -19,6 +19,7 @@ final class Stage {
     final Dice dice;
     final Upkeep upkeep;
     private final List<SimNode> unreliable;
+    private final List<Interference> lasting = new ArrayList<>();
     private boolean over;
 
     Stage(Consortium consortium, Dice dice, Traffic traffic) {
@@ -85,7 +86,14 @@ final class Stage {
         later(interference::end);
     }
 
+    /// Ends it after this long, or with the time of faults.
+    void keepFor(Duration span, Interference interference) {
+        lasting.add(interference);
+        after(span, interference::end);
+    }
+
     void end() {
+        lasting.forEach(Interference::end);
         over = true;
     }
 }

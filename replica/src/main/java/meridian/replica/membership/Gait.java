@@ -1,0 +1,98 @@
+package meridian.replica.membership;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/// How late one member has been in the last two seconds, beyond what its distance explains.
+///
+/// Most of that shows in its heartbeats, which no liar can hold up. They come unevenly if it lacks CPU or its link
+/// loses packets, and they say what its syncs take. Only a member that cannot execute or fetch the blocks in time may
+/// beat evenly, so the lag of its results counts too.
+final class Gait {
+    private static final Duration WINDOW = Duration.ofSeconds(2);
+
+    /// So long a gap is a pause or a restart, which shows in the lag alone.
+    static final long PAUSE_NANOS = WINDOW.toNanos();
+
+    /// A smaller difference is not worth an epoch.
+    private static final long NOTICEABLE_NANOS = Duration.ofMillis(20).toNanos();
+
+    /// Banks wait for a member's bad moments, so those count. A lying leader can give its results bad moments, so of
+    /// those only a steady lag does.
+    private static final int BAD_MOMENTS = 90;
+
+    private static final int STEADY = 25;
+    private static final int LOOKS_AVERAGED = 16;
+
+    private final long intervalNanos;
+    private final RecentDelays beats = new RecentDelays(WINDOW);
+    private final RecentDelays roundTrips = new RecentDelays(WINDOW);
+    private final RecentDelays lags = new RecentDelays(WINDOW);
+    private @Nullable Long beatNanos;
+    private long latenessNanos;
+    private long usualLatenessNanos;
+
+    /// @param interval the pause between two of its beats
+    Gait(Duration interval) {
+        intervalNanos = interval.toNanos();
+    }
+
+    /// The one measure for members and standbys alike. The factor keeps the chance differences on machines that are
+    /// all crowded from counting.
+    static boolean limps(long latenessNanos, long othersNanos) {
+        return latenessNanos > NOTICEABLE_NANOS + 2 * othersNanos;
+    }
+
+    /// A beat that comes late stands for those that were due meanwhile too.
+    void beat(long arrivedNanos, long syncNanos) {
+        long lateNanos = beatNanos == null ? 0 : arrivedNanos - beatNanos - intervalNanos;
+        beatNanos = arrivedNanos;
+        if (lateNanos < 0 || lateNanos >= PAUSE_NANOS) lateNanos = 0;
+        do {
+            beats.add(lateNanos + syncNanos, arrivedNanos);
+            lateNanos -= intervalNanos;
+        } while (lateNanos > 0);
+    }
+
+    void roundTrip(long nanos, long nowNanos) {
+        roundTrips.add(nanos, nowNanos);
+    }
+
+    /// Its results trail this node's by so much more than its syncs explain.
+    void lag(long nanos, long nowNanos) {
+        lags.add(nanos, nowNanos);
+    }
+
+    long roundTripNanos() {
+        return roundTrips.percentileNanos(STEADY);
+    }
+
+    /// @param longestTripNanos the longest round trip that passes for distance
+    /// @param explainedLagNanos the lag that the committee's distances may cause
+    void look(long longestTripNanos, long explainedLagNanos, long nowNanos) {
+        beats.expire(nowNanos);
+        roundTrips.expire(nowNanos);
+        lags.expire(nowNanos);
+        long tripNanos = roundTripNanos();
+        latenessNanos = Math.max(
+                beats.percentileNanos(BAD_MOMENTS),
+                Math.max(
+                        tripNanos > longestTripNanos ? tripNanos : 0,
+                        lags.percentileNanos(STEADY) - explainedLagNanos));
+        usualLatenessNanos += (latenessNanos - usualLatenessNanos) / LOOKS_AVERAGED;
+    }
+
+    boolean isKnown() {
+        return !beats.isEmpty();
+    }
+
+    /// As of the last look.
+    long latenessNanos() {
+        return latenessNanos;
+    }
+
+    /// The mean of the last looks.
+    long usualLatenessNanos() {
+        return usualLatenessNanos;
+    }
+}
