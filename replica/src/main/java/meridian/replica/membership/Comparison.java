@@ -44,7 +44,9 @@ record Comparison(
     /// for that reason. So one that has lately lost a seat is not tried again, and seats cannot go round and round.
     boolean beats(String standby, String member) {
         OptionalLong nanos = standbyNanos.apply(standby);
-        return (nanos.isPresent() ? Gait.limps(latenessOf(member), nanos.getAsLong()) : isFarTooLate(member))
+        boolean isSound = nanos.isPresent() && !limps(standby);
+        return (isSound || isFarTooLate(member))
+                && Gait.limps(latenessOf(member), nanos.orElse(0))
                 && !isOnProbation.test(standby);
     }
 

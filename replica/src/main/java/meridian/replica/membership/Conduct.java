@@ -26,7 +26,7 @@ final class Conduct {
     /// So one outage costs no seat, and many in a row do.
     private static final long CATCH_UP_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /// A member may limp for this part of `slowness_millis`, and be in and out for all of it.
+    /// A member may limp for this part of `slowness_millis`.
     static final int PATIENCE_DIVISOR = 4;
 
     /// How long a member whose port refuses must be silent before it counts as stopped.
@@ -177,9 +177,10 @@ final class Conduct {
     /// Counts a stretch of time in which the ledger ran, and the member limped or did not.
     void chargeLimp(long elapsedNanos, boolean limps, long patienceNanos) {
         warmNanos += elapsedNanos;
-        long countedNanos = catchingUpNanos > 0 ? elapsedNanos / PATIENCE_DIVISOR : elapsedNanos;
+        long changeNanos = limps ? elapsedNanos : -elapsedNanos;
+        if (catchingUpNanos > 0) changeNanos /= limps ? PATIENCE_DIVISOR : PATIENCE_DIVISOR / 2;
         catchingUpNanos = Math.max(0, catchingUpNanos - elapsedNanos);
-        lateNanos = Math.clamp(lateNanos + (limps ? countedNanos : -countedNanos), 0, ceiling(patienceNanos));
+        lateNanos = Math.clamp(lateNanos + changeNanos, 0, ceiling(patienceNanos));
     }
 
     /// A JVM is slow until it has compiled its code. A standby has compiled much of that before it is seated.

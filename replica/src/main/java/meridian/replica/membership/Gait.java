@@ -21,7 +21,7 @@ final class Gait {
     /// those only a steady lag does.
     private static final int BAD_MOMENTS = 90;
 
-    private static final int STEADY = 25;
+    private static final int STEADY = 50;
     private static final int LOOKS_AVERAGED = 16;
 
     private final long intervalNanos;
