@@ -166,10 +166,10 @@ final class Conduct {
     }
 
     /// Counts a stretch of time in which the ledger ran and the member was this far behind. One that is heard and
-    /// signs nothing is not late, but absent.
-    void chargeLag(long elapsedNanos, long lagNanos, long nowNanos) {
+    /// signs nothing for most of the patience is not late, but absent.
+    void chargeLag(long elapsedNanos, long lagNanos, long patienceNanos, long nowNanos) {
         unsignedNanos += elapsedNanos;
-        boolean counts = excusedNanos == 0 && (unsignedNanos < Gait.PAUSE_NANOS || catchingUpNanos > 0);
+        boolean counts = excusedNanos == 0 && (unsignedNanos < patienceNanos / 4 * 3 || catchingUpNanos > 0);
         gait.lag(counts ? lagNanos - 2 * syncNanos : 0, nowNanos);
         excusedNanos = Math.max(0, excusedNanos - elapsedNanos);
     }

@@ -130,7 +130,7 @@ final class MemberWatch {
                 conduct.chargeStart(elapsedNanos, lagNanos < RUNNING_NANOS);
                 boolean isAbsent = isBurst ? lagNanos >= BURST_LAG_NANOS : lagNanos - usualLagNanos >= ABSENT_LAG_NANOS;
                 conduct.chargeAbsence(elapsedNanos, isAbsent, parameters);
-                conduct.chargeLag(elapsedNanos, lagNanos, nowNanos);
+                conduct.chargeLag(elapsedNanos, lagNanos, patienceNanos, nowNanos);
                 boolean limps = !isBurst && Gait.limps(conduct.gait().latenessNanos(), usualLatenessNanos);
                 conduct.chargeLimp(elapsedNanos, limps, patienceNanos);
             }
