@@ -32,10 +32,6 @@ record Comparison(
                 .toList();
     }
 
-    List<Move> withSoundStandbys(List<Move> moves) {
-        return moves.stream().filter(move -> !limps(move.joining())).toList();
-    }
-
     boolean limps(String standby) {
         return Gait.limps(standbyNanos.apply(standby).orElse(0), usualNanos);
     }

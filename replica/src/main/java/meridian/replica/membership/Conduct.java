@@ -29,8 +29,8 @@ final class Conduct {
     /// A member may limp for this part of `slowness_millis`.
     static final int PATIENCE_DIVISOR = 4;
 
-    /// How long a member whose port refuses must be silent before it counts as stopped.
-    private static final long STOPPED_NANOS = Duration.ofMillis(500).toNanos();
+    /// A member whose port refuses counts as stopped after this part of `silence_millis`.
+    private static final int STOPPED_DIVISOR = 12;
 
     /// A link that keeps breaking earns the time to warm up only once in so many times its length.
     private static final int WARM_UPS_APART = 4;
@@ -190,8 +190,8 @@ final class Conduct {
     }
 
     /// Whether its process has ended, and no other listens yet. One that is only starting late has not stopped.
-    boolean hasStopped() {
-        return inbox.refuses() && silentNanos >= STOPPED_NANOS && hasSigned() && !isStarting();
+    boolean hasStopped(Parameters parameters) {
+        return inbox.refuses() && silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS) / STOPPED_DIVISOR && hasSigned() && !isStarting();
     }
 
     void chargeAbsence(long elapsedNanos, boolean absent, Parameters parameters) {
@@ -201,7 +201,7 @@ final class Conduct {
 
     /// @param isUrgent whether the ledger cannot wait for a member that has stopped
     Optional<Complaint> complaint(Parameters parameters, long patienceNanos, boolean isUrgent) {
-        if (silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS) || (isUrgent && hasStopped()))
+        if (silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS) || (isUrgent && hasStopped(parameters)))
             return because(Complaint.Reason.SILENT);
         if (contradicted) return because(Complaint.Reason.CONTRADICTING);
         if (absentNanos >= nanos(parameters, Parameter.ABSENCE_MILLIS)) return because(Complaint.Reason.ABSENT);

@@ -217,7 +217,7 @@ final class MemberWatch {
     /// in a committee of four, where every restart would otherwise cost a seat and an epoch.
     private boolean isUrgent(Roster roster, long nowNanos) {
         long out = others.values().stream()
-                .filter(conduct -> conduct.hasStopped()
+                .filter(conduct -> conduct.hasStopped(roster.parameters())
                         || conduct.lagNanos(own, nowNanos) >= RUNNING_NANOS + 2 * conduct.syncNanos()
                         || limpingNanos(conduct, roster) > 0)
                 .count();

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.protocol.act.Act;
@@ -120,8 +121,8 @@ final class SwapPlanner {
     }
 
     /// For each member, the first move whose standby has been wanted and ready at every call for as long as a member
-    /// may be silent. A seat that works is not given to a node that has only just come back.
-    List<Move> steady(List<Move> wanted, MembershipState state, Moment now) {
+    /// may be silent. A seat that works is not given to a node that has only just come back, or limps.
+    List<Move> steady(List<Move> wanted, Predicate<Move> isSound, MembershipState state, Moment now) {
         List<String> ready = wanted.stream()
                 .map(Move::joining)
                 .filter(standby -> validAttestationOf(standby, state, now).isPresent())
@@ -132,7 +133,7 @@ final class SwapPlanner {
         var byMember = new LinkedHashMap<String, Move>();
         for (Move move : wanted) {
             Moment since = readySince.get(move.joining());
-            if (since != null && state.standstills().ageTicks(since, now) >= steadyTicks)
+            if (since != null && state.standstills().ageTicks(since, now) >= steadyTicks && isSound.test(move))
                 byMember.putIfAbsent(move.leaving(), move);
         }
         return List.copyOf(byMember.values());

@@ -15,6 +15,7 @@ import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Roster;
 import meridian.replica.timing.Timing;
+import org.jspecify.annotations.Nullable;
 
 /// Finds out how late each standby would be in a seat. At every tick a member sends it a heartbeat of no epoch, and the
 /// standby echoes that with the time that its syncs take. Ordering ignores both, and so does all of release 5.0.0.
@@ -33,24 +34,36 @@ final class Tryouts {
     private static final int MAX_UNANSWERED = 32;
 
     private static final class Answers {
-        private final RecentDelays roundTrips = new RecentDelays(WINDOW);
-        private final RecentDelays withSyncs = new RecentDelays(WINDOW);
+        private RecentDelays roundTrips = new RecentDelays(WINDOW);
+        private RecentDelays withSyncs = new RecentDelays(WINDOW);
+
+        /// When the last question that counts was sent.
         private long askedNanos;
 
+        private @Nullable Long resumedNanos;
+
         Answers(long nowNanos) {
-            askedNanos = nowNanos - LOST_NANOS;
+            askedNanos = nowNanos - SHORTEST_PAUSE_NANOS;
         }
 
-        /// Each question counts once, however often it is answered.
+        /// Each question counts once, however often it is answered. After a pause or a start the record begins anew.
         synchronized void add(Heartbeat answer, long nowNanos) {
             if (answer.echoNanos() - askedNanos < SHORTEST_PAUSE_NANOS || nowNanos - answer.echoNanos() < 0) return;
+            if (nowNanos - askedNanos >= Gait.PAUSE_NANOS) {
+                roundTrips = new RecentDelays(WINDOW);
+                withSyncs = new RecentDelays(WINDOW);
+                resumedNanos = askedNanos = nowNanos;
+                return;
+            }
             askedNanos = answer.echoNanos();
             roundTrips.add(nowNanos - askedNanos, nowNanos);
             withSyncs.add(nowNanos - askedNanos + Math.clamp(answer.syncNanos(), 0, Timing.HUNG_SYNC_NANOS), nowNanos);
         }
 
         synchronized OptionalLong latenessNanos(long longestTripNanos, long nowNanos) {
-            if (withSyncs.isEmpty()) return OptionalLong.empty();
+            if (resumedNanos == null && withSyncs.isEmpty()) return OptionalLong.empty();
+            if (resumedNanos != null && nowNanos - resumedNanos < Gait.PAUSE_NANOS)
+                return OptionalLong.of(Gait.PAUSE_NANOS);
             long quickestNanos = roundTrips.percentileNanos(0);
             long distanceNanos = quickestNanos > longestTripNanos ? 0 : quickestNanos;
             return OptionalLong.of(Math.max(
@@ -107,10 +120,10 @@ final class Tryouts {
         return answers.latenessNanos(Conduct.nanos(roster.parameters(), Parameter.LATENESS_MILLIS), loop.nanoTime());
     }
 
-    /// A standby that is behind could not vote at all.
+    /// A standby that is behind could not vote at all, so it does not answer.
     private void answer(String member, Heartbeat question) {
-        long syncNanos = voice.isCurrent().getAsBoolean() ? disk.sampledSyncNanos() : Timing.HUNG_SYNC_NANOS;
-        voice.network().send(new Peer.Node(member), heartbeat(question.sentNanos(), syncNanos));
+        if (!voice.isCurrent().getAsBoolean()) return;
+        voice.network().send(new Peer.Node(member), heartbeat(question.sentNanos(), disk.sampledSyncNanos()));
     }
 
     private Heartbeat heartbeat(long echoNanos, long syncNanos) {
