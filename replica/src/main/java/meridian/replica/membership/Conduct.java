@@ -191,7 +191,10 @@ final class Conduct {
 
     /// Whether its process has ended, and no other listens yet. One that is only starting late has not stopped.
     boolean hasStopped(Parameters parameters) {
-        return inbox.refuses() && silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS) / STOPPED_DIVISOR && hasSigned() && !isStarting();
+        return inbox.refuses()
+                && silentNanos >= nanos(parameters, Parameter.SILENCE_MILLIS) / STOPPED_DIVISOR
+                && hasSigned()
+                && !isStarting();
     }
 
     void chargeAbsence(long elapsedNanos, boolean absent, Parameters parameters) {

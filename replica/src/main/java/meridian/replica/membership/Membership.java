@@ -378,7 +378,8 @@ public final class Membership implements Part {
     /// Asks the standbys that are better placed whether they are ready, and complains of crowding once one stays so.
     private void spreadSeats(Current now, boolean isComplete) {
         List<Move> wanted = isComplete && watch.isAtEase() ? SwapPlanner.reliefs(now.state(), now.next()) : List.of();
-        List<Move> steady = planner.steady(wanted, move -> !compare(now).limps(move.joining()), now.state(), now.next());
+        List<Move> steady =
+                planner.steady(wanted, move -> !compare(now).limps(move.joining()), now.state(), now.next());
         if (wanted.isEmpty()) return;
         var complaints = steady.stream()
                 .map(move -> new Complaint(move.leaving(), Complaint.Reason.CROWDED))

@@ -9,6 +9,7 @@ import meridian.protocol.act.Attestation;
 import meridian.protocol.act.Complaint;
 import meridian.protocol.act.Enactment;
 import meridian.protocol.committee.Committee;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Parameter;
 import meridian.protocol.roster.Parameters;
@@ -72,7 +73,10 @@ final class SwapRules {
         long swapTicks = parameters.get(Parameter.SILENCE_MILLIS) / 2;
         switch (reason) {
             case SILENT, ABSENT, CONTRADICTING -> draft.spend(SWAPS, committee.faults() + 1, swapTicks);
-            case SLOW -> draft.spend(SWAPS_FOR_SLOWNESS, 1, parameters.get(Parameter.SLOWNESS_MILLIS));
+            case SLOW -> {
+                int burst = FifthRules.holdUnder(draft.rules.at(draft.now.height())) ? committee.faults() + 1 : 1;
+                draft.spend(SWAPS_FOR_SLOWNESS, burst, parameters.get(Parameter.SLOWNESS_MILLIS));
+            }
             case CROWDED -> {
                 requireRelief(draft, move);
                 draft.spend(SWAPS_FOR_CROWDING, 1, swapTicks);

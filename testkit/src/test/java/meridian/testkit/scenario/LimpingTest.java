@@ -18,6 +18,7 @@ import meridian.testkit.simulation.machine.Dice;
 import meridian.testkit.simulation.network.Interference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,8 +54,21 @@ class LimpingTest {
         assertEquals(List.of("standby-3 takes the seat of " + member + ", which was slow"), SwapTest.acts(consortium));
     }
 
+    /// Version 4 allows one such swap in `slowness_millis`.
+    @ParameterizedTest
+    @CsvSource({"4, 1", "5, 3"})
+    void threeAreAllReplacedInThatTimeFromVersion5(int rules, int swaps) {
+        Consortium consortium =
+                warm(Simulation.withSeed(1).rules(rules).cores(7).standbys(3));
+        consortium.members().subList(0, 3).forEach(member -> member.limp(GAP));
+
+        consortium.runFor(ofSeconds(15));
+
+        assertEquals(swaps, SwapTest.acts(consortium).size(), SwapTest.acts(consortium)::toString);
+    }
+
     @Test
-    void soIsOneThatBeatsEvenlyAndExecutesLate() {
+    void aMemberThatBeatsEvenlyAndExecutesLateIsReplacedToo() {
         Consortium consortium = warm(4, 1);
         SimNode member = consortium.members().get(2);
         keepHoldingUp(consortium, member, "execution", ofMillis(400));
@@ -214,8 +228,11 @@ class LimpingTest {
 
     /// Past the time that members have to warm up.
     private static Consortium warm(int seats, int standbys) {
-        Consortium consortium =
-                Simulation.withSeed(1).cores(seats).standbys(standbys).sites(4).start();
+        return warm(Simulation.withSeed(1).cores(seats).standbys(standbys));
+    }
+
+    private static Consortium warm(Simulation plan) {
+        Consortium consortium = plan.sites(4).start();
         consortium.runFor(ofSeconds(15));
         consortium.startTraffic(10);
         return consortium;

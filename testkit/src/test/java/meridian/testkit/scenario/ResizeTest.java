@@ -226,7 +226,7 @@ class ResizeTest {
                 .parameter(Parameter.SILENCE_MILLIS, 60_000)
                 .start();
         List<SimNode> lost = consortium.voters().subList(0, 2);
-        lost.forEach(Host::kill);
+        lost.forEach(Host::cutPower);
 
         assertGoesOnWith(consortium, 10);
         List<SimNode> liars = List.of(consortium.node("standby-1"), consortium.node("standby-2"));

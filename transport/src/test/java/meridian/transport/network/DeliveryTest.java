@@ -60,6 +60,21 @@ class DeliveryTest {
     }
 
     @Test
+    void theReceiverHearsThatANodesPortRefuses() throws Exception {
+        var refusing = new CompletableFuture<Peer>();
+        var a = sandbox.node(A, new Inbox() {
+            @Override
+            public void refused(Peer peer) {
+                refusing.complete(peer);
+            }
+        });
+        a.send(B, onVotesLane(1));
+
+        await("the refusal", refusing::isDone);
+        assertEquals(B, refusing.get());
+    }
+
+    @Test
     void aNodeThatIsNotWantedIsDialledOnlyOnceItHasDialledIn() throws Exception {
         var b = sandbox.node(B, atB);
         var a = sandbox.node(A, atA);
