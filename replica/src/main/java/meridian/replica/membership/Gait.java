@@ -22,6 +22,7 @@ final class Gait {
     private static final int BAD_MOMENTS = 90;
 
     private static final int STEADY = 50;
+    private static final int MISSED_BEATS = 3;
     private static final int LOOKS_AVERAGED = 16;
 
     private final long intervalNanos;
@@ -80,6 +81,11 @@ final class Gait {
                         tripNanos > longestTripNanos ? tripNanos : 0,
                         lags.percentileNanos(STEADY) - explainedLagNanos));
         usualLatenessNanos += (latenessNanos - usualLatenessNanos) / LOOKS_AVERAGED;
+    }
+
+    /// Whether it has missed its last few beats.
+    boolean hasFallenSilent(long nowNanos) {
+        return beatNanos != null && nowNanos - beatNanos > MISSED_BEATS * intervalNanos;
     }
 
     boolean isKnown() {

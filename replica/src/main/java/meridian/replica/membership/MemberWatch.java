@@ -164,6 +164,14 @@ final class MemberWatch {
         return limping;
     }
 
+    /// The members that may have failed just now.
+    List<String> fallenSilent(long nowNanos) {
+        return others.values().stream()
+                .filter(conduct -> conduct.inbox().refuses() || conduct.gait().hasFallenSilent(nowNanos))
+                .map(conduct -> conduct.member().name())
+                .toList();
+    }
+
     /// Whether this node has lately run without stalls. If not, everybody seems late to it.
     boolean isSteady() {
         return isSteady;

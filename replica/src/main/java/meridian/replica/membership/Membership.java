@@ -265,6 +265,7 @@ public final class Membership implements Part {
         tryouts.tick(now.roster());
         if (now.roster().isSeated(self)) {
             planner.tick(TICK);
+            planner.doNotCountOn(watch.fallenSilent(loop.nanoTime()));
             received.forEach(planner::add);
             pursueSwap(now, complaints, toReplace(now.roster(), complaints));
             if (ticks % TICKS_PER_ROUND == 0) refillAllowances(now);

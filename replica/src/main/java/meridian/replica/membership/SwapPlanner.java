@@ -36,6 +36,7 @@ final class SwapPlanner {
     private final SortedMap<String, Attestation.Signed> latest = new TreeMap<>();
     private final Map<String, Moment> readySince = new HashMap<>();
     private final Map<String, Long> heardMillis = new HashMap<>();
+    private List<String> doubtful = List.of();
     private long runMillis;
 
     SwapPlanner(SigningDomain domain, RollCall roll) {
@@ -53,6 +54,11 @@ final class SwapPlanner {
         runMillis += passed.toMillis();
         heardMillis.values().removeIf(heard -> runMillis - heard > READY_TICKS);
         latest.keySet().retainAll(heardMillis.keySet());
+    }
+
+    /// These members may have failed since they attested, so no quorum is to count on them.
+    void doNotCountOn(List<String> members) {
+        doubtful = members;
     }
 
     void clear() {
@@ -196,7 +202,7 @@ final class SwapPlanner {
         Reseating seats =
                 Move.together(Stream.concat(beside.stream(), Stream.of(move)).toList());
         List<String> able = seats.appliedTo(roster.committee()).stream()
-                .filter(node -> latest.containsKey(node) && !roll.isUnfit(node))
+                .filter(node -> latest.containsKey(node) && !doubtful.contains(node) && !roll.isUnfit(node))
                 .toList();
         long inTouch = able.stream()
                 .filter(node -> seats.joining().stream().noneMatch(newcomer -> roll.areApart(node, newcomer)))
