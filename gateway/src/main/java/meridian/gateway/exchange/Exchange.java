@@ -1,14 +1,11 @@
 package meridian.gateway.exchange;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -40,14 +37,14 @@ import meridian.gateway.letter.Note;
 import meridian.gateway.letter.SignedVerdict;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
-import meridian.gateway.payee.Desk;
-import meridian.gateway.payee.Verdicts;
+import meridian.gateway.payee.Receiving;
 import meridian.gateway.payer.Allowance;
 import meridian.gateway.payer.Offering;
 import meridian.gateway.payer.Offers;
 import meridian.gateway.payer.Patience;
 import meridian.gateway.payer.Vouchers;
 import meridian.gateway.shard.Shards;
+import meridian.gateway.store.CreditsOnHub;
 import meridian.gateway.store.FateStore;
 import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
@@ -66,8 +63,7 @@ public final class Exchange {
     private final Offers offers;
     private final Patience patience;
     private final Tray tray;
-    private final Desk desk;
-    private final Verdicts verdicts;
+    private final Receiving receiving;
     private final BooleanSupplier isStalled;
     private final Courier courier;
     private final Notices notices;
@@ -82,14 +78,12 @@ public final class Exchange {
 
     /// Makes one that does nothing until [#start].
     ///
-    /// @param helpers read offers beside the loop
     /// @param random gives secret keys
     /// @param translator for offers, by the present directory and register. It may throw an [UnavailableException]
     public Exchange(
             Gateway gateway,
             Loop loop,
             Shards shards,
-            Executor helpers,
             RandomGenerator random,
             FateStore store,
             Spool spool,
@@ -103,20 +97,20 @@ public final class Exchange {
         offers = new Offers(gateway, loop, post);
         patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        desk = new Desk(gateway, loop, helpers, store, spool, translator, tray, post, unreadable, letters);
+        var index = new CreditsOnHub(gateway, loop, store, spool);
+        receiving = new Receiving(gateway, loop, shards, post, tray, index, translator, unreadable, letters);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
-        verdicts = new Verdicts(gateway, loop, desk, translator);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
-        notices = new Notices(gateway, loop, post, desk.credits(), tray, spool, unreadable, letters);
+        notices = new Notices(gateway, loop, post, index.credits(), tray, spool, unreadable, letters);
         offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
-        originals = new Originals(gateway, loop, desk.credits());
-        statuses = new Statuses(gateway, loop, originals, offers, desk, verdicts);
+        originals = new Originals(gateway, loop, index.credits());
+        statuses = new Statuses(gateway, loop, originals, offers, receiving);
         returns = new Returns(gateway, loop, originals, courier);
     }
 
     public void start() {
-        loop.post(desk::start);
+        receiving.start();
         post.start();
         loop.post(courier::start);
         loop.post(notices::start);
@@ -137,7 +131,7 @@ public final class Exchange {
         calls.end();
         allowance.share().close();
         letters.close();
-        return desk.outcomes().saveMark();
+        return receiving.end();
     }
 
     /// Call it on the loop.
@@ -194,22 +188,21 @@ public final class Exchange {
     public CompletableFuture<List<Pacs002.Entry>> judge(List<SystemVerdict> said, Duration timeout) {
         if (isStalled.getAsBoolean())
             return CompletableFuture.failedFuture(new UnavailableException("the gateway has stalled"));
-        return onLoop(() -> verdicts.take(said, timeout));
+        return calls.of(receiving.judge(said, timeout));
     }
 
     /// What became of an offer that any of the bank's gateways has handed out. Empty while it may yet be paid.
     public CompletableFuture<Optional<Delivery.Ended>> outcomeOf(Ticket ticket) {
-        return onLoop(
-                () -> completedFuture(Optional.ofNullable(desk.fateOf(ticket)).map(Delivery.Ended::of)));
+        return calls.of(receiving.outcomeOf(ticket));
     }
 
     private void read(Line line, byte[] letter) {
         try {
             switch (Reader.decode(letter, Note.VARIANTS::read)) {
-                case Note.Offer offer -> desk.offered(line, offer);
+                case Note.Offer offer -> receiving.offered(line, offer);
                 case Note.Answer(SignedVerdict verdict) -> offers.answered(line, verdict);
                 case Note.Reading(Ticket.Ref ref) -> offers.prolong(line.bank(), ref);
-                case Note.Unpaid hint -> desk.hinted(line.bank(), hint);
+                case Note.Unpaid hint -> receiving.hinted(line.bank(), hint);
                 case Note.Inquiry(Ticket ticket) -> vouchers.answer(line, ticket);
                 case Note.Notice notice -> notices.arrived(line, notice);
                 case Note.Noted noted -> courier.noted(line, noted);

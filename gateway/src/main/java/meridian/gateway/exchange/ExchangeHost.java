@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,12 +50,6 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// The banks that this process has served.
     private static final Set<Integer> HOSTED = ConcurrentHashMap.newKeySet();
-
-    private static final int HELPING_THREADS =
-            Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 4);
-
-    private static final Executor HELPERS = Executors.newFixedThreadPool(
-            HELPING_THREADS, Thread.ofPlatform().name("offers-", 0).daemon().factory());
 
     private final Gateway gateway;
     private final Path folder;
@@ -189,7 +182,10 @@ public final class ExchangeHost implements AutoCloseable {
 
     /// They start with the process's first life.
     private static final class ShardThreads {
-        static final List<Loop> OF_PROCESS = IntStream.range(0, HELPING_THREADS)
+        private static final int COUNT =
+                Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 4);
+
+        static final List<Loop> OF_PROCESS = IntStream.range(0, COUNT)
                 .<Loop>mapToObj(index -> new ThreadLoop("shard-" + index))
                 .toList();
 
@@ -222,7 +218,7 @@ public final class ExchangeHost implements AutoCloseable {
 
         @Override
         public Exchange exchange(Gateway view, Loop loop, Shards shards, FateStore store) {
-            return new Exchange(view, loop, shards, HELPERS, new SecureRandom(), store, spool, keys, translator);
+            return new Exchange(view, loop, shards, new SecureRandom(), store, spool, keys, translator);
         }
 
         @Override

@@ -28,8 +28,7 @@ import meridian.gateway.iso.StatusRequest.Sides;
 import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
-import meridian.gateway.payee.Desk;
-import meridian.gateway.payee.Verdicts;
+import meridian.gateway.payee.Receiving;
 import meridian.gateway.payer.Offers;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Answers a bank's pacs.028. It gathers every [Leg] that a request may mean, settled or on offer, and gives a final
 /// status only if one is left that agrees with all that the request says.
-public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, Desk desk, Verdicts verdicts) {
+public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers offers, Receiving receiving) {
     /// Pending: it asks about a message that moves no money, such as a recall.
     private static final String NOT_A_PAYMENT = "not_a_payment";
 
@@ -213,15 +212,15 @@ public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers o
                                     settled.stream(),
                                     offers.openUnder(under).stream()
                                             .map(own -> Leg.ofOpenOffer(bank, under, own.payee(), own.amount())),
-                                    desk.openUnder(under).stream()
-                                            .map(its -> Leg.ofOpenOffer(its.ticket.payer(), under, bank, its.amount)),
+                                    receiving.openUnder(under).stream()
+                                            .map(its -> Leg.ofOpenOffer(its.payer(), under, bank, its.amount())),
                                     // One may have ended meanwhile.
                                     sides.mayBeOthers()
-                                            ? desk.credits().fatesOf(under).stream()
+                                            ? originals.credits().fatesOf(under).stream()
                                                     .map(fate -> Leg.of(fate, bank))
                                             : Stream.<Leg>of())
                             .flatMap(legs -> legs)),
-                    task -> loop.after(isInDoubt ? verdicts.arrivalNanos() : 0, task));
+                    task -> loop.after(isInDoubt ? receiving.arrivalNanos() : 0, task));
         }
 
         /// Those that are between the request's banks, in its direction.

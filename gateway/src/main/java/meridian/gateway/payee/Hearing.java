@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 import meridian.client.UnavailableException;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Customer;
@@ -16,24 +17,21 @@ import meridian.gateway.iso.NotTaken;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Stance;
 import meridian.gateway.iso.SystemVerdict;
-import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.store.Fate;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
 
-/// Applies the statuses of one request to the offers that they mean. It finds every objection before it takes a yes,
-/// and gives each status an answer. It belongs to the exchange's loop.
+/// Applies the statuses of one request to the offers that they mean. It finds every objection before it takes a
+/// yes, and gives each status an answer. Once it is made, it belongs to the hub.
 final class Hearing {
     private static final int MAX_NOTE_LENGTH = 105;
     private static final int MAX_REF_LENGTH = 35;
     private static final String STAYS_REJECTED = "a rejection is final; its payer has to send a new payment";
 
-    private final Verdicts finder;
-    private final Desk desk;
-    private final Supplier<Translator> translator;
-    private final int bank;
+    private record Sitting(OfferFinder finder, BiConsumer<Listing, OfferEvent.Judged> taker) {}
+
     private final List<SystemVerdict> said;
     /// By the position of a status. Null until it has been heard.
     private final List<@Nullable List<Pacs002.Entry>> answers = new ArrayList<>();
@@ -42,13 +40,9 @@ final class Hearing {
     private final Set<String> objectedRefs = new HashSet<>();
     private final Set<String> objectedMessages = new HashSet<>();
     /// The offers that have a `TxInfAndSts` of their own, by their `MsgId`.
-    private final Map<String, Set<Case>> listed = new HashMap<>();
+    private final Map<String, Set<Listing>> listed = new HashMap<>();
 
-    Hearing(Verdicts finder, Desk desk, Supplier<Translator> translator, int bank, List<SystemVerdict> said) {
-        this.finder = finder;
-        this.desk = desk;
-        this.translator = translator;
-        this.bank = bank;
+    Hearing(List<SystemVerdict> said) {
         this.said = said;
         var creditors = new HashMap<String, Optional<Customer>>();
         for (SystemVerdict each : said) {
@@ -65,17 +59,29 @@ final class Hearing {
         }
     }
 
+    /// Those under which the store may know an offer that an open status means.
+    List<UUID> idsToRecall(Listings listings) {
+        var ids = new ArrayList<UUID>();
+        for (int i = 0; i < said.size(); i++) {
+            if (isOpen(i) && OfferFinder.idToRecall(said.get(i), listings) instanceof UUID id) ids.add(id);
+        }
+        return ids;
+    }
+
     /// Hears what has found no offer so far, and says whether an offer that is yet to come could change an answer.
     /// Nothing else is tried again, since a later offer may have the same identifiers.
-    boolean proceed() {
+    ///
+    /// @param taker gets each first verdict on an offer
+    boolean proceed(OfferFinder finder, BiConsumer<Listing, OfferEvent.Judged> taker) {
+        var sitting = new Sitting(finder, taker);
         List<Integer> open = new ArrayList<>();
         for (int i = 0; i < said.size(); i++) {
             if (isOpen(i)) open.add(i);
-            if (isOpen(i) || !said.get(i).fault().isEmpty()) noteObjection(said.get(i));
+            if (isOpen(i) || !said.get(i).fault().isEmpty()) noteObjection(finder, said.get(i));
         }
         for (boolean isGroup : List.of(false, true)) {
             for (int i : open) {
-                if (said.get(i).isOfGroup() == isGroup) answers.set(i, hear(said.get(i)));
+                if (said.get(i).isOfGroup() == isGroup) answers.set(i, hear(sitting, said.get(i)));
             }
         }
         return open.stream().anyMatch(this::isOpen);
@@ -94,94 +100,93 @@ final class Hearing {
         return answer == null
                 || (answer.size() == 1
                         && answer.getFirst().verdict().detail().equals(NotTaken.UNKNOWN_PAYMENT.label())
-                        && CaseNames.mayMeanOneNotHandedOut(said.get(position)));
+                        && Listings.mayMeanOneNotHandedOut(said.get(position)));
     }
 
-    /// One that gives no `ref` objects to every offer that it may mean. So does such a yes with an account, which is
-    /// never taken, so that no other yes pays to another.
-    private void noteObjection(SystemVerdict verdict) {
+    /// One that gives no `ref` objects to every offer that it may mean. So does such a yes with an account, which
+    /// is never taken, so that no other yes pays to another.
+    private void noteObjection(OfferFinder finder, SystemVerdict verdict) {
         if (!(verdict.objects() || namesAccount(verdict))
                 || verdict.isOfGroup()
-                || !CaseNames.refIn(verdict).isEmpty()) return;
-        for (Case each : desk.names().namedBy(verdict)) {
-            if (each.hasIdentifiersIn(verdict))
-                objectedRefs.add(each.ticket.ref().toString());
+                || !Listings.refIn(verdict).isEmpty()) return;
+        for (Listing each : finder.namedBy(verdict)) {
+            if (each.terms.hasIdentifiersIn(verdict)) objectedRefs.add(each.terms.ref());
         }
     }
 
-    private List<Pacs002.Entry> hear(SystemVerdict verdict) {
+    private List<Pacs002.Entry> hear(Sitting sitting, SystemVerdict verdict) {
         if (!verdict.fault().isEmpty()) {
             String cause = verdict.fault().substring(0, Math.min(verdict.fault().length(), MAX_NOTE_LENGTH));
             Pacs002.Entry answer = notTaken(verdict, NotTaken.MALFORMED_MESSAGE);
             return List.of(answer.saying(answer.verdict(), cause));
         }
         try {
-            return verdict.isOfGroup() ? hearGroup(verdict) : List.of(hearTransaction(verdict));
+            return verdict.isOfGroup() ? hearGroup(sitting, verdict) : List.of(hearTransaction(sitting, verdict));
         } catch (UnavailableException | Invalid _) {
             // The directory cannot be read just now.
             return List.of(notTaken(verdict, NotTaken.UNAVAILABLE));
         }
     }
 
-    private Pacs002.Entry hearTransaction(SystemVerdict verdict) {
-        return switch (finder.meantBy(verdict)) {
-            case Verdicts.Meant.Offer(Case offer) -> {
-                listed.computeIfAbsent(SystemVerdict.nameIn(offer.messageId), _ -> new HashSet<>())
+    private Pacs002.Entry hearTransaction(Sitting sitting, SystemVerdict verdict) {
+        return switch (sitting.finder.meantBy(verdict)) {
+            case OfferFinder.Meant.Offer(Listing offer) -> {
+                listed.computeIfAbsent(SystemVerdict.nameIn(offer.terms.messageId()), _ -> new HashSet<>())
                         .add(offer);
-                yield judge(offer, verdict);
+                yield judge(sitting, offer, verdict);
             }
-            case Verdicts.Meant.Forgotten(Fate fate) ->
+            case OfferFinder.Meant.Forgotten(Fate fate) ->
                 afterwards(Delivery.Ended.of(fate).status(), fate.isCredit(), verdict, false);
-            case Verdicts.Meant.Nothing(NotTaken why) -> notTaken(verdict, whyUndecided(verdict, why));
+            case OfferFinder.Meant.Nothing(NotTaken why) -> notTaken(verdict, whyUndecided(verdict, why));
         };
     }
 
-    /// A group's rejection ends each offer of its message. Any other status decides none, and is answered only if it
-    /// stands alone, objects, or would accept an offer that is left waiting.
-    private List<Pacs002.Entry> hearGroup(SystemVerdict group) {
+    /// A group's rejection ends each offer of its message. Any other status decides none, and is answered only if
+    /// it stands alone, objects, or would accept an offer that is left waiting.
+    private List<Pacs002.Entry> hearGroup(Sitting sitting, SystemVerdict group) {
         String name = SystemVerdict.nameIn(group.messageId());
-        Set<Case> own = listed.getOrDefault(name, Set.of());
+        Set<Listing> own = listed.getOrDefault(name, Set.of());
         boolean hasRows = !own.isEmpty() || (name.isEmpty() && said.stream().anyMatch(each -> !each.isOfGroup()));
         if (hasRows && group.stance() == Stance.UNDECIDED) return List.of();
-        List<Case> offers = finder.ofMessage(group, own);
+        List<Listing> offers = sitting.finder.ofMessage(group, own);
         // Each offer comes with its bulk's MsgId, so a report on one may count only that.
-        List<Case> rest = offers.stream()
-                .filter(each -> own.contains(each) ? isWaiting(each) : own.size() < group.groupSize())
+        List<Listing> rest = offers.stream()
+                .filter(each -> own.contains(each) ? each.isWaiting() : own.size() < group.groupSize())
                 .filter(each -> !isAlsoAccepted(each))
-                .filter(each -> !hasRows || isWaiting(each) || (group.objects() && mayBePaid(each)))
+                .filter(each -> !hasRows || each.isWaiting() || (group.objects() && each.mayBePaid()))
                 .toList();
         if (rest.isEmpty())
             return hasRows ? List.of() : List.of(notTaken(group, whyUndecided(group, NotTaken.UNKNOWN_PAYMENT)));
-        if (group.stance() != Stance.NO && rest.stream().anyMatch(Hearing::isWaiting))
+        if (group.stance() != Stance.NO && rest.stream().anyMatch(Listing::isWaiting))
             return List.of(notTaken(group, whyUndecided(group, NotTaken.MISSING_REF)));
         boolean isOfOnePayer =
-                offers.stream().map(each -> each.ticket.payer()).distinct().count() == 1;
+                offers.stream().map(each -> each.terms.payer()).distinct().count() == 1;
         if (!isOfOnePayer || (offers.size() > group.groupSize() && own.size() < group.groupSize()))
             return List.of(notTaken(group, NotTaken.AMBIGUOUS_PAYMENT));
-        return rest.stream().map(each -> judge(each, group)).toList();
+        return rest.stream().map(each -> judge(sitting, each, group)).toList();
     }
 
-    private Pacs002.Entry judge(Case offer, SystemVerdict verdict) {
+    private Pacs002.Entry judge(Sitting sitting, Listing offer, SystemVerdict verdict) {
         boolean namesAccount = namesAccount(verdict);
-        AccountId account = namesAccount && (isWaiting(offer) || mayBePaid(offer))
-                ? verdict.accountFor(offer.route, offer.account, bank, translator.get())
+        AccountId account = namesAccount && (offer.isWaiting() || offer.mayBePaid())
+                ? sitting.finder.accountFor(offer, verdict)
                 : null;
-        if (!isWaiting(offer)) {
-            boolean isDiverted = account != null && offer.account != null && !account.equals(offer.account);
-            return afterwards(offer.status(), mayBePaid(offer), verdict, isDiverted);
+        if (!offer.isWaiting()) {
+            boolean isDiverted = account != null && offer.account() != null && !account.equals(offer.account());
+            return afterwards(offer.status(), offer.mayBePaid(), verdict, isDiverted);
         }
         if (verdict.stance() == Stance.YES) {
             // Any other name may be copied from an offer of which this gateway has no trace.
-            if (CaseNames.refIn(verdict).isEmpty()) return notTaken(verdict, NotTaken.MISSING_REF);
+            if (Listings.refIn(verdict).isEmpty()) return notTaken(verdict, NotTaken.MISSING_REF);
             if (isObjectedTo(offer)) return notTaken(verdict, NotTaken.CONFLICTING_STATUSES);
-            if (namesAccount && account == null && !verdict.repeatsAccountOf(offer.route))
+            if (namesAccount && account == null && !verdict.repeatsAccountOf(offer.terms.route()))
                 return notTaken(verdict, NotTaken.UNKNOWN_ACCOUNT);
         } else if (verdict.stance() != Stance.NO) {
             return notTaken(verdict, whyUndecided(verdict, NotTaken.NOT_A_VERDICT));
         } else if (isAlsoAccepted(offer)) {
             return notTaken(verdict, NotTaken.CONFLICTING_STATUSES);
         }
-        desk.judged(offer, verdict.code(), account);
+        sitting.taker.accept(offer, new OfferEvent.Judged(verdict.code(), account));
         return offer.status();
     }
 
@@ -190,14 +195,14 @@ final class Hearing {
                 && verdict.particulars().creditor().hasAccount();
     }
 
-    private boolean isObjectedTo(Case offer) {
-        return objectedRefs.contains(offer.ticket.ref().toString())
-                || objectedMessages.contains(SystemVerdict.nameIn(offer.messageId))
+    private boolean isObjectedTo(Listing offer) {
+        return objectedRefs.contains(offer.terms.ref())
+                || objectedMessages.contains(SystemVerdict.nameIn(offer.terms.messageId()))
                 || objectedMessages.contains("");
     }
 
-    private boolean isAlsoAccepted(Case offer) {
-        return acceptedRefs.contains(offer.ticket.ref().toString());
+    private boolean isAlsoAccepted(Listing offer) {
+        return acceptedRefs.contains(offer.terms.ref());
     }
 
     /// The first verdict stands. One that goes against it is told what is left to do.
@@ -208,14 +213,6 @@ final class Hearing {
         if (!verdict.objects() && !isDiverted) return status;
         NotTaken why = NotTaken.ALREADY_ACCEPTED;
         return status.saying(new Verdict(now.status(), "", why.label()), why.advice());
-    }
-
-    private static boolean isWaiting(Case offer) {
-        return offer.code == null && offer.fate == null;
-    }
-
-    private static boolean mayBePaid(Case offer) {
-        return offer.fate == null ? offer.isAccepted() : offer.fate.isCredit();
     }
 
     /// @param otherwise the reason for a yes or a no

@@ -99,8 +99,7 @@ public final class BankSystems {
 
         @Override
         public Exchange exchange(Gateway view, Loop share, Shards shards, FateStore store) {
-            return new Exchange(
-                    view, share, shards, loop::post, dice.fork(), store, spool, keys, () -> translator(core, loop));
+            return new Exchange(view, share, shards, dice.fork(), store, spool, keys, () -> translator(core, loop));
         }
 
         @Override

@@ -7,26 +7,22 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import meridian.client.Feed;
 import meridian.client.Lineage;
-import meridian.client.ProvenPage;
-import meridian.client.core.Gateway;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
 import meridian.gateway.letter.SpareRoom;
-import meridian.gateway.store.Credits;
+import meridian.gateway.store.CreditIndex;
+import meridian.gateway.store.CreditPage;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
-import meridian.protocol.proof.FeedEntry;
 import org.jspecify.annotations.Nullable;
 
 /// The outcomes that the bank's system has not acknowledged. The feed has every credit, so none need be stored: a
-/// *mark* on disk says below which place all were acknowledged, and those that memory lacks are read again. A rejection
-/// that a
-/// restart has lost is found by its ticket. It belongs to the exchange's loop.
-public final class Outcomes {
+/// *mark* on disk says below which place all were acknowledged, and those that memory lacks are read again. A
+/// rejection that a restart has lost is found by its ticket. It belongs to the hub.
+final class OwedOutcomes {
     private static final int MOST_HELD = 50_000;
     private static final int MOST_GAPS = 4096;
 
@@ -62,39 +58,40 @@ public final class Outcomes {
     /// A stretch of the feed whose credits are owed, and are not in the tray.
     private record Gap(Place from, Place until) {}
 
-    private final Gateway gateway;
     private final Loop loop;
     private final Tray tray;
-    private final Spool spool;
+    private final CreditIndex credits;
     private final Lineage lineage;
     private final SpareRoom room;
-    private final Predicate<FeedEntry> isTold;
+    private final Predicate<Fate> isTold;
     private final NavigableSet<Place> heldCredits = new TreeSet<>();
     private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
     private Place firstOwed = new Place(1, 0);
     private Place unread = new Place(1, 0);
     private Spool.@Nullable Mark mark;
     private CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
+    private boolean hasStarted;
     private int ticksToSave;
     private int held;
     private boolean isLastGapOpen;
     private boolean isReading;
 
-    /// @param isTold whether an entry that has been read before is a credit to tell of
-    Outcomes(Gateway gateway, Loop loop, Tray tray, Spool spool, Predicate<FeedEntry> isTold, Budget.Share heap) {
-        this.gateway = gateway;
+    /// @param isTold whether an accepted credit that is read again is one to tell of
+    OwedOutcomes(
+            Lineage lineage, Loop loop, Tray tray, CreditIndex credits, Predicate<Fate> isTold, Budget.Share heap) {
+        this.lineage = lineage;
         this.loop = loop;
         this.tray = tray;
-        this.spool = spool;
+        this.credits = credits;
         this.isTold = isTold;
         room = new SpareRoom(heap);
-        lineage = gateway.lineage();
     }
 
     /// @param height from which the feed is about to be read
-    void start(long height) {
+    void start(long height, Spool.@Nullable Mark stored) {
+        hasStarted = true;
         unread = new Place(height, 0);
-        mark = spool.mark();
+        mark = stored;
         Spool.Mark owed = mark == null ? Spool.Mark.ALL_OWED : mark;
         var replaced = new Place(lineage.firstReplacedSince(owed.restarts()), 0);
         firstOwed = earlier(new Place(owed.height(), owed.index()), replaced);
@@ -109,7 +106,7 @@ public final class Outcomes {
     }
 
     /// A page is about to be read. With a mark on disk, the next life need not ask the backup store for one.
-    void reading(long timeMs) {
+    void reading() {
         if (mark != null) return;
         var _ = saveMark();
     }
@@ -132,14 +129,14 @@ public final class Outcomes {
         return held >= MOST_HELD || room.isFull();
     }
 
-    /// @param wasShown whether the system has had its offer from this gateway. If not, a rejection is only a copy
-    void add(Delivery.Ended outcome, boolean wasShown) {
+    /// A rejection is held however many there are, since the feed does not show it.
+    void add(Delivery.Ended outcome) {
         boolean isCredit = outcome.fate().isCredit();
         if (isCredit && heldCredits.contains(Place.of(outcome.fate()))) return;
-        if (!isFull() || (wasShown && !isCredit)) {
+        if (!isFull() || !isCredit) {
             hold(outcome);
             isLastGapOpen &= !isCredit;
-        } else if (isCredit) {
+        } else {
             Place place = Place.of(outcome.fate());
             boolean joins = !gaps.isEmpty() && (isLastGapOpen || gaps.size() >= MOST_GAPS);
             gaps.add(new Gap(joins ? gaps.removeLast().from : place, new Place(place.height, place.index + 1)));
@@ -147,12 +144,13 @@ public final class Outcomes {
         }
     }
 
-    public CompletableFuture<?> saveMark() {
+    CompletableFuture<?> saveMark() {
+        if (!hasStarted) return saving;
         Place lowest = unread.isBefore(firstOwed) ? firstOwed : unread;
         if (!gaps.isEmpty()) lowest = earlier(lowest, gaps.getFirst().from);
         if (!heldCredits.isEmpty()) lowest = earlier(lowest, heldCredits.first());
         var next = new Spool.Mark(lowest.height, lowest.index, lineage.restarts());
-        if (!next.equals(mark) || !saving.getNow(true)) saving = spool.putMark(next);
+        if (!next.equals(mark) || !saving.getNow(true)) saving = credits.putMark(next);
         mark = next;
         ticksToSave = TICKS_OF_AN_IDLE_MARK;
         return saving;
@@ -175,27 +173,27 @@ public final class Outcomes {
     private void refill() {
         if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || room.isFull()) return;
         isReading = true;
-        var _ = gateway.post()
-                .feed(gaps.getFirst().from.height, Feed.PRESENT, Credits.PAGE_TIMEOUT)
-                .whenComplete((page, _) -> loop.post(() -> {
+        credits.acceptedFrom(
+                gaps.getFirst().from.height,
+                page -> loop.post(() -> {
                     isReading = false;
                     if (page == null) return;
-                    retell(page.proven());
+                    retell(page);
                     refill();
                 }));
     }
 
-    private void retell(ProvenPage page) {
+    private void retell(CreditPage page) {
         Gap gap = gaps.removeFirst();
-        var rest = new Place(page.throughHeight() + 1, 0);
-        for (FeedEntry entry : page.entries(0)) {
-            var place = new Place(entry.height(), entry.index());
+        var rest = new Place(page.seen().height() + 1, 0);
+        for (CreditPage.Credit credit : page.credits()) {
+            Place place = Place.of(credit.fate());
             if (place.isBefore(gap.from)) continue;
             if (isFull() || !place.isBefore(gap.until)) {
                 rest = place;
                 break;
             }
-            if (isTold.test(entry)) hold(Delivery.Ended.of(Fate.ofCredit(entry, true)));
+            if (isTold.test(credit.fate())) hold(Delivery.Ended.of(credit.fate()));
         }
         if (rest.isBefore(gap.until)) gaps.addFirst(rest.isBefore(gap.from) ? gap : new Gap(rest, gap.until));
     }

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// An offer as its payee reads it, on a ledger that was founded before version 4 of the rules.
-class CaseTest {
+class OfferTermsTest {
     private static final UUID ID = new UUID(0x4000, Long.MIN_VALUE);
     private static final Genesis GENESIS = Simulation.withSeed(1)
             .rules(3)
@@ -29,25 +29,25 @@ class CaseTest {
             .start()
             .genesis();
 
-    private static Case offer(String messageId, boolean hasLongRef) {
+    private static OfferTerms offer(String messageId, boolean hasLongRef) {
         String xml = """
                 <FIToFICstmrCdtTrf><GrpHdr><MsgId>%s</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf>
                 <PmtId><UETR>%s</UETR></PmtId><IntrBkSttlmAmt Ccy="%s">1</IntrBkSttlmAmt></CdtTrfTxInf></FIToFICstmrCdtTrf>
                 """.formatted(messageId, ID, GENESIS.currency());
         var zeros = new Bytes(new byte[16]);
-        return Case.of(
-                0, new Note.Offer(ID, 1, zeros, 1, zeros, new Bytes(xml.getBytes(UTF_8)), hasLongRef), GENESIS, 0);
+        var letter = new Note.Offer(ID, 1, zeros, 1, zeros, new Bytes(xml.getBytes(UTF_8)), hasLongRef);
+        return OfferTerms.of(0, 0, letter, OfferTerms.messageIn(letter), GENESIS);
     }
 
     @Test
     void aLongRefFitsNoSealThatDiffersInAnyByteOfItsHash() {
-        Case offer = offer("M", true);
-        Ticket ticket = offer.ticket;
-        assertTrue(ticket.ref().isOf(0, ID, ticket.seal(), offer.amount));
+        OfferTerms offer = offer("M", true);
+        Ticket ticket = offer.ticket();
+        assertTrue(ticket.ref().isOf(0, ID, ticket.seal(), offer.amount()));
         for (int at = Short.BYTES; at < Reference.MAX_BYTES; at++) {
             byte[] spoilt = ticket.seal().bytes();
             spoilt[at]++;
-            assertFalse(ticket.ref().isOf(0, ID, Reference.of(spoilt), offer.amount), "byte " + at);
+            assertFalse(ticket.ref().isOf(0, ID, Reference.of(spoilt), offer.amount()), "byte " + at);
         }
     }
 
@@ -55,7 +55,7 @@ class CaseTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void eitherKindOfTicketIsReadAgainAndHasItsSealFromByte42(boolean hasLongRef) {
-        Ticket ticket = offer("M", hasLongRef).ticket;
+        Ticket ticket = offer("M", hasLongRef).ticket();
         assertEquals(ticket, Ticket.parse(ticket.toString()));
         assertEquals(2 * 42, ticket.toString().indexOf(ticket.seal().hex()));
     }
@@ -63,8 +63,7 @@ class CaseTest {
     /// The bank's system may have stored any of them, and quotes that in a return.
     @Test
     void theMsgIdsOfItsEarlierCopiesAreKept() {
-        Case second = offer("SECOND", true);
-        second.succeed(offer("FIRST", true));
+        OfferTerms second = offer("SECOND", true).after(offer("FIRST", true));
         assertEquals(List.of("FIRST", "SECOND"), second.gist().messageIds());
     }
 }

@@ -20,9 +20,9 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Receipt;
 import org.jspecify.annotations.Nullable;
 
-/// The payee's search for the receipts that show one bank's offers to be unpaid. That payer says where each is, unasked
-/// or asked: see [meridian.gateway.payer.Vouchers]. It belongs to the exchange's loop.
-final class Inquiries {
+/// The payee's search for the receipts that show one bank's offers to be unpaid. That payer says where each is,
+/// unasked or asked: see [meridian.gateway.payer.Vouchers]. It belongs to the hub.
+final class UnpaidSearch {
     private static final int MAX_ASKED = 2048;
     private static final int MAX_HINTS = 16_384;
     private static final int REMINDERS_AT_ONCE = 64;
@@ -43,7 +43,7 @@ final class Inquiries {
     private final ArrayDeque<Hint> hints = new ArrayDeque<>();
     private int fetching;
 
-    Inquiries(Gateway gateway, Loop loop, Post post, BiConsumer<Ticket, Receipt> found) {
+    UnpaidSearch(Gateway gateway, Loop loop, Post post, BiConsumer<Ticket, Receipt> found) {
         this.gateway = gateway;
         this.loop = loop;
         this.post = post;

@@ -1,0 +1,85 @@
+package meridian.gateway.payee;
+
+import java.util.List;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.store.Fate;
+import meridian.protocol.operation.AccountId;
+import org.jspecify.annotations.Nullable;
+/// One offer as the hub knows it: the stage that its shard last reported, and what the bank's system has had and
+/// said. The hub decides which verdict is the first, and answers its call without waiting for the shard.
+
+final class Listing {
+    final OfferTerms terms;
+    OfferStage stage;
+    boolean wasHandedOut;
+
+    /// With the verdict that the hub has taken, which the shard's next stage will have too.
+    private @Nullable Consent heard;
+
+    Listing(OfferTerms terms, OfferStage stage) {
+        this.terms = terms;
+        this.stage = stage;
+    }
+
+    /// Goes on where a copy with an earlier deadline left off.
+    void succeed(Listing earlier) {
+        wasHandedOut = earlier.wasHandedOut;
+        heard = earlier.heard;
+    }
+
+    /// Of one that [#isWaiting].
+    void hear(OfferEvent.Judged verdict) {
+        Consent consent = stage.consent().judged(verdict.code(), verdict.account());
+        heard = stage instanceof OfferStage.Shown ? consent.ifCreditable() : consent;
+    }
+
+    private Consent consent() {
+        return heard != null && stage.consent().isOpen() ? heard : stage.consent();
+    }
+
+    @Nullable
+    AccountId account() {
+        return consent().account();
+    }
+
+    boolean isKnownToSystem() {
+        return wasHandedOut || heard != null;
+    }
+
+    /// For a verdict.
+    boolean isWaiting() {
+        return !stage.isOver() && consent().isOpen();
+    }
+
+    boolean mayBePaid() {
+        return stage instanceof OfferStage.Ended(var _, Fate fate)
+                ? fate.isCredit()
+                : consent().isAcceptance();
+    }
+
+    Pacs002.Entry status() {
+        Fate fate = stage instanceof OfferStage.Ended ended ? ended.fate() : null;
+        return new Pacs002.Entry(
+                terms.id(),
+                terms.messageId(),
+                terms.version(),
+                terms.references(),
+                verdict(fate),
+                List.of(),
+                terms.ref(),
+                fate == null ? 0 : fate.height(),
+                fate == null ? 0 : fate.index(),
+                "",
+                "");
+    }
+
+    private Verdict verdict(@Nullable Fate fate) {
+        Consent consent = consent();
+        if (fate == null)
+            return Verdict.pending(consent.isOpen() ? "no_verdict" : consent.isAcceptance() ? "accepted" : "rejected");
+        AccountId account = consent.account();
+        boolean isElsewhere = fate.isCredit() && account != null && !account.equals(fate.account());
+        return isElsewhere ? new Verdict(fate.verdict().status(), "", "paid_to_another_account") : fate.verdict();
+    }
+}

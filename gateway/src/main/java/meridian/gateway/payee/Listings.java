@@ -1,0 +1,136 @@
+package meridian.gateway.payee;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import meridian.gateway.iso.Message.References;
+import meridian.gateway.iso.SystemVerdict;
+import meridian.gateway.letter.SpareRoom;
+import meridian.gateway.letter.Ticket;
+import meridian.protocol.flow.Budget;
+import org.jspecify.annotations.Nullable;
+/// Finds the open offers and the last that have ended, by what the feed, a payer or a verdict gives. It belongs to
+/// the hub.
+
+final class Listings {
+    private static final int ENDED_KEPT = 4096;
+
+    private final Map<UUID, List<Listing>> openById = new HashMap<>();
+    private final Map<String, Listing> openByRef = new LinkedHashMap<>();
+    private final SequencedMap<String, Listing> endedByRef = new LinkedHashMap<>();
+    private final SpareRoom room;
+
+    /// Null until the first verdict that gives no `ref`, which most systems never send.
+    private @Nullable Map<String, Set<Listing>> byName;
+
+    Listings(Budget.Share heap) {
+        room = new SpareRoom(heap);
+    }
+
+    void open(Listing offer) {
+        openById.computeIfAbsent(offer.terms.id(), _ -> new ArrayList<>(1)).add(offer);
+        openByRef.put(offer.terms.ref(), offer);
+        if (byName != null) name(offer, byName);
+    }
+
+    /// One that has an outcome is kept for a while if the bank's system has had it, since a verdict can be late.
+    void close(Listing offer) {
+        openById.computeIfPresent(offer.terms.id(), (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
+        openByRef.remove(offer.terms.ref());
+        if (!(offer.stage instanceof OfferStage.Ended) || !offer.isKnownToSystem()) {
+            unname(offer);
+            return;
+        }
+        while (endedByRef.size() >= ENDED_KEPT || room.isFull())
+            forget(endedByRef.pollFirstEntry().getValue());
+        Listing earlier = endedByRef.putLast(offer.terms.ref(), offer);
+        if (earlier != null) forget(earlier);
+        room.charge(OfferRooms.weightOfTerms(offer.terms.textBytes()));
+    }
+
+    private void forget(Listing ended) {
+        room.charge(-OfferRooms.weightOfTerms(ended.terms.textBytes()));
+        unname(ended);
+    }
+
+    List<Listing> openUnder(UUID id) {
+        return openById.getOrDefault(id, List.of());
+    }
+
+    @Nullable
+    Listing openWith(String ref) {
+        return openByRef.get(ref);
+    }
+
+    boolean has(String ref) {
+        return openByRef.containsKey(ref) || endedByRef.containsKey(ref);
+    }
+
+    /// Those that have the most telling of its names.
+    ///
+    /// @param ref see [#refIn]
+    Collection<Listing> namedBy(SystemVerdict verdict, String ref) {
+        if (!ref.isEmpty()) {
+            var found = new ArrayList<Listing>(2);
+            if (endedByRef.get(ref) instanceof Listing ended) found.add(ended);
+            if (openByRef.get(ref) instanceof Listing open) found.add(open);
+            return found;
+        }
+        List<String> names = namesIn(verdict.references(), verdict.messageId());
+        return names.isEmpty() ? List.of() : byName().getOrDefault(names.getFirst(), Set.of());
+    }
+
+    /// Empty unless it gives one of the gateway's.
+    static String refIn(SystemVerdict verdict) {
+        return Ticket.Ref.mayBe(verdict.ref()) ? verdict.ref() : "";
+    }
+
+    /// The system may have had it from another gateway, but a `TxId` alone could as well be a stranger's.
+    static boolean mayMeanOneNotHandedOut(SystemVerdict verdict) {
+        return !refIn(verdict).isEmpty()
+                || !verdict.references().uetr().isEmpty()
+                || !SystemVerdict.nameIn(verdict.messageId()).isEmpty();
+    }
+
+    private Map<String, Set<Listing>> byName() {
+        if (byName == null) {
+            byName = new HashMap<>();
+            for (Listing each : endedByRef.values()) name(each, byName);
+            for (Listing each : openByRef.values()) name(each, byName);
+        }
+        return byName;
+    }
+
+    private static void name(Listing offer, Map<String, Set<Listing>> byName) {
+        for (String name : namesIn(offer.terms.references(), offer.terms.messageId()))
+            byName.computeIfAbsent(name, _ -> LinkedHashSet.newLinkedHashSet(1)).add(offer);
+    }
+
+    private void unname(Listing offer) {
+        if (byName == null) return;
+        for (String name : namesIn(offer.terms.references(), offer.terms.messageId()))
+            byName.computeIfPresent(name, (_, all) -> all.remove(offer) && all.isEmpty() ? null : all);
+    }
+
+    /// The most telling comes first.
+    private static List<String> namesIn(References references, String messageId) {
+        return Stream.of(
+                        references.uetr().toLowerCase(Locale.ROOT),
+                        references.transaction(),
+                        references.instruction(),
+                        references.endToEnd(),
+                        messageId)
+                .map(SystemVerdict::nameIn)
+                .filter(name -> !name.isEmpty())
+                .toList();
+    }
+}

@@ -1,0 +1,298 @@
+package meridian.gateway.payee;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import meridian.client.core.Gateway;
+import meridian.client.post.Line;
+import meridian.client.post.Post;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
+import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Note;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.letter.Unreadable;
+import meridian.gateway.shard.Shard;
+import meridian.gateway.shard.Shards;
+import meridian.gateway.store.CreditIndex;
+import meridian.gateway.store.CreditPage;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.Fates;
+import meridian.gateway.store.Seen;
+import meridian.gateway.store.Spool;
+import meridian.protocol.flow.Budget;
+import meridian.protocol.operation.Outcome;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.Receipt;
+import meridian.protocol.wire.Bytes;
+/// What spans the payee's shards: the rooms, the inbox, the first verdict on each offer, the signature, and the
+/// questions to payers. It tells credits from the feed's own pages, so that they keep the feed's order.
+
+final class PayeeHub implements Shard.Worker<PayeeEvent> {
+    /// With more overdue, a payer's pacs.009 is not accepted, since each costs only this bank an operation.
+    private static final int MOST_UNPAID = 5_000;
+
+    /// A report that names an offer which may be on its way is heard again after this time.
+    private static final long RETRY_NANOS = 50_000_000;
+
+    private final Gateway gateway;
+    private final Loop loop;
+    private final Post post;
+    private final Tray tray;
+    private final CreditIndex credits;
+    private final Unreadable unreadable;
+    private final Supplier<Translator> translator;
+    private final Shards shards;
+    private final Shard<PayeeEvent> hub;
+    private final List<Shard<OfferTask>> workers;
+    private final List<List<OfferTask>> tasks;
+    private final Listings listings;
+    private final OfferRooms rooms;
+    private final OwedOutcomes outcomes;
+    private final Notary notary;
+    private final Map<Integer, UnpaidSearch> searches = new LinkedHashMap<>();
+    private Seen seen = Seen.NOTHING;
+    private long letters;
+
+    PayeeHub(
+            Gateway gateway,
+            Loop loop,
+            Shards shards,
+            Post post,
+            Tray tray,
+            CreditIndex credits,
+            Supplier<Translator> translator,
+            Unreadable unreadable,
+            Budget.Share heap) {
+        this.gateway = gateway;
+        this.loop = loop;
+        this.shards = shards;
+        this.post = post;
+        this.tray = tray;
+        this.credits = credits;
+        this.translator = translator;
+        this.unreadable = unreadable;
+        hub = new Shard<>(loop, this);
+        workers = shards.loops().stream()
+                .map(each -> new OfferShard(gateway, each, credits, translator, hub).shard())
+                .toList();
+        tasks = workers.stream().<List<OfferTask>>map(_ -> new ArrayList<>()).toList();
+        listings = new Listings(heap);
+        rooms = new OfferRooms(gateway, heap);
+        outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, this::standsAlone, heap);
+        notary = new Notary(gateway, loop);
+    }
+
+    /// Any thread may call it.
+    void send(PayeeEvent event) {
+        hub.send(event);
+    }
+
+    /// Call it on the store's thread, so that each shard has pages and the store's answers in one order.
+    void shareOut(CreditPage page) {
+        hub.send(new PayeeEvent.Page(page));
+        List<List<Fate>> shares =
+                workers.stream().<List<Fate>>map(_ -> new ArrayList<>()).toList();
+        for (CreditPage.Credit credit : page.credits())
+            shares.get(shards.indexOf(credit.fate().id())).add(credit.fate());
+        for (int i = 0; i < workers.size(); i++) workers.get(i).send(new OfferTask.Page(shares.get(i), page.seen()));
+    }
+
+    Listings listings() {
+        return listings;
+    }
+
+    OwedOutcomes outcomes() {
+        return outcomes;
+    }
+
+    @Override
+    public void take(PayeeEvent event) {
+        switch (event) {
+            case PayeeEvent.Offered(Line line, Note.Offer letter) -> plan(letter.id(), taskFor(line, letter));
+            case PayeeEvent.Read(int payer, int textBytes) -> rooms.read(payer, textBytes);
+            case PayeeEvent.Unreadable(int payer, RuntimeException cause) -> unreadable.report(payer, cause);
+            case PayeeEvent.Opened(OfferTerms offer, OfferStage stage) -> open(offer, stage);
+            case PayeeEvent.Moved(OfferTerms offer, OfferStage stage) -> {
+                // A credit closes its offer here first.
+                Listing listed = listings.openWith(offer.ref());
+                if (listed != null) move(listed, stage);
+            }
+            case PayeeEvent.Said verdict -> notary.add(verdict);
+            case PayeeEvent.Reply(Line line, Note letter) -> line.reply(Note.encode(letter));
+            case PayeeEvent.Stale(Ticket ticket) -> searchAt(ticket.payer()).ask(ticket);
+            case PayeeEvent.Hinted(int payer, Note.Unpaid hint) -> hinted(payer, hint);
+            case PayeeEvent.Unpaid(Ticket ticket, Receipt receipt) -> unpaid(ticket, receipt);
+            case PayeeEvent.Begun(long height, Spool.Mark mark) -> outcomes.start(height, mark);
+            case PayeeEvent.Page(CreditPage page) -> read(page);
+            case PayeeEvent.CreditedAfterAll(Fate credit) -> outcomes.add(Delivery.Ended.of(credit));
+            case PayeeEvent.Report report -> recall(report);
+            case PayeeEvent.Recalled(PayeeEvent.Report report, Map<UUID, List<Fate>> fates) -> hear(report, fates);
+            case PayeeEvent.Asked question -> look(question);
+            case PayeeEvent.Found(PayeeEvent.Asked question, List<Fate> fates) -> answer(question, fates);
+        }
+    }
+
+    @Override
+    public void flush() {
+        for (int i = 0; i < workers.size(); i++) {
+            workers.get(i).sendAll(tasks.get(i));
+            tasks.get(i).clear();
+        }
+        notary.flush();
+    }
+
+    private void plan(UUID id, OfferTask task) {
+        tasks.get(shards.indexOf(id)).add(task);
+    }
+
+    private OfferTask taskFor(Line line, Note.Offer letter) {
+        int payer = line.bank();
+        if (!rooms.holds(payer, letter.xml().size(), tray.isPolled()))
+            return new OfferTask.Echo(line, letter.id(), OfferMark.of(payer, letter));
+        UnpaidSearch search = searches.get(payer);
+        boolean hasFewOverdue = (search == null || search.awaited() < MOST_UNPAID) && rooms.keepsAnyOverdue(payer);
+        return new OfferTask.Letter(letters++, line, letter, !outcomes.isClogged(), hasFewOverdue);
+    }
+
+    private void open(OfferTerms offer, OfferStage stage) {
+        var listed = new Listing(offer, stage);
+        Listing earlier = listings.openWith(offer.ref());
+        if (earlier != null) {
+            listed.succeed(earlier);
+            move(earlier, new OfferStage.Forgotten(earlier.stage.consent()));
+        }
+        listings.open(listed);
+        rooms.moved(offer, null, stage);
+    }
+
+    private void move(Listing offer, OfferStage next) {
+        OfferTerms terms = offer.terms;
+        Ticket ticket = terms.ticket();
+        OfferStage last = offer.stage;
+        offer.stage = next;
+        if (last instanceof OfferStage.Shown) tray.withdraw(ticket.ref());
+        if (next instanceof OfferStage.Shown(Consent consent, Bytes xml) && offer.isWaiting()) {
+            tray.add(
+                    new Delivery.Offered(ticket, terms.amount(), consent.account(), terms.salt(), xml),
+                    () -> offer.wasHandedOut = true);
+        }
+        if (next instanceof OfferStage.Overdue && last.isInTime()) {
+            if (rooms.keepsOverdue(offer)) searchAt(terms.payer()).await(ticket);
+            else plan(terms.id(), new OfferTask.ForCopies(List.of(terms), new OfferEvent.Evicted()));
+        }
+        rooms.moved(terms, last, next);
+        if (!next.isOver()) return;
+        if (last instanceof OfferStage.Overdue) searchAt(terms.payer()).giveUp(ticket.ref());
+        listings.close(offer);
+        if (next instanceof OfferStage.Ended(var _, Fate fate) && !fate.isCredit() && offer.isKnownToSystem())
+            outcomes.add(new Delivery.Ended(fate, offer.status()));
+    }
+
+    private void read(CreditPage page) {
+        outcomes.reading();
+        for (CreditPage.Credit credit : page.credits()) tell(credit.fate(), credit.wasAccepted());
+        seen = page.seen();
+        outcomes.readThrough(seen.height());
+        searches.values().removeIf(UnpaidSearch::isIdle);
+        searches.values().forEach(UnpaidSearch::remind);
+    }
+
+    /// This alone tells of a credit, so a late copy of its offer tells nothing again.
+    private void tell(Fate credit, boolean wasAccepted) {
+        for (Listing offer : listings.openUnder(credit.id())) {
+            if (!offer.terms.ticket().ref().equals(credit.ref())) continue;
+            move(offer, new OfferStage.Ended(offer.stage.consent(), credit));
+            if (offer.isKnownToSystem() || outcomes.isOwed(credit))
+                outcomes.add(new Delivery.Ended(credit, offer.status()));
+            return;
+        }
+        if (wasAccepted && outcomes.isOwed(credit) && standsAlone(credit)) outcomes.add(Delivery.Ended.of(credit));
+    }
+
+    /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it
+    /// could be taken for the payment of its payer's open offer. No other bank can hide it.
+    private boolean standsAlone(Fate credit) {
+        return listings.openUnder(credit.id()).stream()
+                .map(offer -> offer.terms.ticket())
+                .noneMatch(ticket ->
+                        ticket.payer() == credit.payer() && !ticket.ref().equals(credit.ref()));
+    }
+
+    private void recall(PayeeEvent.Report report) {
+        List<UUID> ids = seen.hasCaughtUp() ? report.hearing().idsToRecall(listings) : List.of();
+        if (ids.isEmpty()) {
+            hear(report, Map.of());
+            return;
+        }
+        credits.fatesOf(ids, (known, _) -> {
+            var fates = new HashMap<UUID, List<Fate>>();
+            for (int i = 0; i < ids.size(); i++) fates.put(ids.get(i), known.get(i));
+            hub.send(new PayeeEvent.Recalled(report, fates));
+        });
+    }
+
+    private void hear(PayeeEvent.Report report, Map<UUID, List<Fate>> fates) {
+        Hearing hearing = report.hearing();
+        boolean isOpen = hearing.proceed(new OfferFinder(gateway, translator, listings, fates), this::judged);
+        if (isOpen && report.endNanos() - loop.nanoTime() > RETRY_NANOS) {
+            var _ = hub.after(RETRY_NANOS, report);
+        } else {
+            report.answer().complete(hearing.answers());
+        }
+    }
+
+    private void judged(Listing offer, OfferEvent.Judged verdict) {
+        offer.hear(verdict);
+        tray.withdraw(offer.terms.ticket().ref());
+        plan(offer.terms.id(), new OfferTask.Judged(offer.terms.ticket(), verdict));
+    }
+
+    private void look(PayeeEvent.Asked question) {
+        if (seen.hasCaughtUp())
+            credits.fatesOf(
+                    List.of(question.ticket().id()),
+                    (known, _) -> hub.send(new PayeeEvent.Found(question, known.getFirst())));
+        else answer(question, List.of());
+    }
+
+    private void answer(PayeeEvent.Asked question, List<Fate> known) {
+        Ticket ticket = question.ticket();
+        Listing open = listings.openWith(ticket.ref().toString());
+        // A late copy of an offer that has ended is open until its shard has looked too.
+        boolean mayHaveEnded = open == null || open.stage instanceof OfferStage.Checking;
+        Fate fate = mayHaveEnded ? Fates.of(ticket, 0, known) : null;
+        // The ticket of an earlier copy would have the payer cancel a later one that is still open.
+        Ticket latest = open == null ? ticket : open.terms.ticket();
+        if (fate == null) searchAt(latest.payer()).ask(latest);
+        question.answer().complete(Optional.ofNullable(fate).map(Delivery.Ended::of));
+    }
+
+    private void hinted(int payer, Note.Unpaid hint) {
+        Listing offer = listings.openWith(hint.ref().toString());
+        searchAt(payer).hinted(hint, offer == null || offer.terms.payer() != payer ? null : offer.terms.ticket());
+    }
+
+    private void unpaid(Ticket ticket, Receipt receipt) {
+        Listing offer = listings.openWith(ticket.ref().toString());
+        // The bank's system may have spoiled a ticket.
+        if (offer != null && !(offer.terms.id().equals(ticket.id()) && offer.terms.payer() == ticket.payer())) return;
+        Verdict verdict = receipt.outcome() == Outcome.APPLIED || ticket.isOustedBy(receipt.operation())
+                ? Fates.ID_REUSED
+                : Verdict.ofUnpaid(receipt, ticket.unsalted());
+        plan(ticket.id(), new OfferTask.Unpaid(ticket, verdict, receipt.proof()));
+    }
+
+    private UnpaidSearch searchAt(int payer) {
+        return searches.computeIfAbsent(
+                payer,
+                _ -> new UnpaidSearch(
+                        gateway, loop, post, (ticket, receipt) -> hub.send(new PayeeEvent.Unpaid(ticket, receipt))));
+    }
+}

@@ -1,0 +1,9 @@
+package meridian.gateway.store;
+
+import java.util.List;
+/// The credits of one page of the feed, in its order.
+
+public record CreditPage(List<Credit> credits, Seen seen) {
+    /// @param wasAccepted whether its reference says that this bank was asked
+    public record Credit(Fate fate, boolean wasAccepted) {}
+}
