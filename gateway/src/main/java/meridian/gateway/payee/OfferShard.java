@@ -130,7 +130,14 @@ final class OfferShard implements Shard.Worker<OfferTask> {
     @Override
     public void take(OfferTask task) {
         switch (task) {
-            case OfferTask.Letter letter -> read(letter);
+            case OfferTask.Letter letter -> {
+                Open made = read(letter);
+                forHub.add(new PayeeEvent.Read(
+                        letter.number(),
+                        letter.line().bank(),
+                        letter.offer().xml().size(),
+                        made != null && made.stage instanceof OfferStage.Checking));
+            }
             case OfferTask.Echo(Line line, UUID id, OfferMark mark) -> {
                 Open known = find(id, each -> each.mark.equals(mark));
                 if (known != null) repeat(known, line);
@@ -172,15 +179,15 @@ final class OfferShard implements Shard.Worker<OfferTask> {
         return all;
     }
 
-    private void read(OfferTask.Letter letter) {
+    /// Null unless it opens an offer.
+    private @Nullable Open read(OfferTask.Letter letter) {
         int payer = letter.line().bank();
         Note.Offer offer = letter.offer();
         var mark = OfferMark.of(payer, offer);
-        forHub.add(new PayeeEvent.Read(payer, offer.xml().size()));
         Open known = find(offer.id(), each -> each.mark.equals(mark));
         if (known != null) {
             repeat(known, letter.line());
-            return;
+            return null;
         }
         Message message;
         OfferTerms terms;
@@ -189,16 +196,16 @@ final class OfferShard implements Shard.Worker<OfferTask> {
             terms = OfferTerms.of(letter.number(), payer, offer, message, gateway.genesis());
         } catch (RuntimeException e) {
             forHub.add(new PayeeEvent.Unreadable(payer, e));
-            return;
+            return null;
         }
         Open earlier = latestOf(terms.ticket());
         if (earlier != null && offer.deadlineMs() <= earlier.mark.deadlineMs()) {
             repeat(earlier, letter.line());
-            return;
+            return null;
         }
         askForTime(terms, letter.line());
-        if (mayOpen(terms, letter))
-            open(terms, mark, letter.line(), new OfferStage.Text(offer.xml(), message), earlier);
+        if (!mayOpen(terms, letter)) return null;
+        return open(terms, mark, letter.line(), new OfferStage.Text(offer.xml(), message), earlier);
     }
 
     /// One that is not opened is dropped, which its payer takes for silence.
@@ -213,7 +220,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
                 && terms.ticket().deadlineMs() - nowMs <= LONGEST_OFFER_MS;
     }
 
-    private void open(OfferTerms terms, OfferMark mark, Line line, OfferStage.Text text, @Nullable Open earlier) {
+    private Open open(OfferTerms terms, OfferMark mark, Line line, OfferStage.Text text, @Nullable Open earlier) {
         Open made = earlier == null
                 ? new Open(terms, mark, List.of(line), Consent.ofNew(terms), text)
                 : new Open(
@@ -229,6 +236,7 @@ final class OfferShard implements Shard.Worker<OfferTask> {
                 (all, one) -> Stream.concat(all.stream(), one.stream()).toList());
         byDeadline.add(made);
         if (earlier != null) move(earlier, new OfferStage.Forgotten(earlier.stage.consent()));
+        return made;
     }
 
     private void repeat(Open offer, Line line) {

@@ -29,7 +29,9 @@ sealed interface PayeeEvent {
     record Unpaid(Ticket ticket, Receipt receipt) implements PayeeEvent {}
 
     /// From a shard: it has read a letter, whose room is free again.
-    record Read(int payer, int textBytes) implements PayeeEvent {}
+    ///
+    /// @param isChecking whether it has opened an offer that waits for the store
+    record Read(long number, int payer, int textBytes, boolean isChecking) implements PayeeEvent {}
 
     /// From a shard.
     record Unreadable(int payer, RuntimeException cause) implements PayeeEvent {}

@@ -56,6 +56,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     private final OfferRooms rooms;
     private final OwedOutcomes outcomes;
     private final Notary notary;
+    private final ArrivalOrder order = new ArrivalOrder();
     private final Map<Integer, UnpaidSearch> searches = new LinkedHashMap<>();
     private Seen seen = Seen.NOTHING;
     private long letters;
@@ -116,7 +117,10 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
     public void take(PayeeEvent event) {
         switch (event) {
             case PayeeEvent.Offered(Line line, Note.Offer letter) -> plan(letter.id(), taskFor(line, letter));
-            case PayeeEvent.Read(int payer, int textBytes) -> rooms.read(payer, textBytes);
+            case PayeeEvent.Read(long number, int payer, int textBytes, boolean isChecking) -> {
+                rooms.read(payer, textBytes);
+                if (!isChecking) order.decided(payer, number, () -> {});
+            }
             case PayeeEvent.Unreadable(int payer, RuntimeException cause) -> unreadable.report(payer, cause);
             case PayeeEvent.Opened(OfferTerms offer, OfferStage stage) -> open(offer, stage);
             case PayeeEvent.Moved(OfferTerms offer, OfferStage stage) -> {
@@ -158,6 +162,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
             return new OfferTask.Echo(line, letter.id(), OfferMark.of(payer, letter));
         UnpaidSearch search = searches.get(payer);
         boolean hasFewOverdue = (search == null || search.awaited() < MOST_UNPAID) && rooms.keepsAnyOverdue(payer);
+        order.expect(payer, letters);
         return new OfferTask.Letter(letters++, line, letter, !outcomes.isClogged(), hasFewOverdue);
     }
 
@@ -178,11 +183,8 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         OfferStage last = offer.stage;
         offer.stage = next;
         if (last instanceof OfferStage.Shown) tray.withdraw(ticket.ref());
-        if (next instanceof OfferStage.Shown(Consent consent, Bytes xml) && offer.isWaiting()) {
-            tray.add(
-                    new Delivery.Offered(ticket, terms.amount(), consent.account(), terms.salt(), xml),
-                    () -> offer.wasHandedOut = true);
-        }
+        if (last instanceof OfferStage.Checking && !(next instanceof OfferStage.Checking))
+            order.decided(terms.payer(), terms.number(), () -> show(offer));
         if (next instanceof OfferStage.Overdue && last.isInTime()) {
             if (rooms.keepsOverdue(offer)) searchAt(terms.payer()).await(ticket);
             else plan(terms.id(), new OfferTask.ForCopies(List.of(terms), new OfferEvent.Evicted()));
@@ -193,6 +195,14 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         listings.close(offer);
         if (next instanceof OfferStage.Ended(var _, Fate fate) && !fate.isCredit() && offer.isKnownToSystem())
             outcomes.add(new Delivery.Ended(fate, offer.status()));
+    }
+
+    private void show(Listing offer) {
+        if (!(offer.stage instanceof OfferStage.Shown(Consent consent, Bytes xml)) || !offer.isWaiting()) return;
+        OfferTerms terms = offer.terms;
+        tray.add(
+                new Delivery.Offered(terms.ticket(), terms.amount(), consent.account(), terms.salt(), xml),
+                () -> offer.wasHandedOut = true);
     }
 
     private void read(CreditPage page) {
