@@ -63,7 +63,8 @@ final class Hearing {
     List<UUID> idsToRecall(Listings listings) {
         var ids = new ArrayList<UUID>();
         for (int i = 0; i < said.size(); i++) {
-            if (isOpen(i) && OfferFinder.idToRecall(said.get(i), listings) instanceof UUID id) ids.add(id);
+            UUID id = isOpen(i) ? OfferFinder.idToRecall(said.get(i), listings) : null;
+            if (id != null) ids.add(id);
         }
         return ids;
     }

@@ -81,8 +81,10 @@ final class Listings {
     Collection<Listing> namedBy(SystemVerdict verdict, String ref) {
         if (!ref.isEmpty()) {
             var found = new ArrayList<Listing>(2);
-            if (endedByRef.get(ref) instanceof Listing ended) found.add(ended);
-            if (openByRef.get(ref) instanceof Listing open) found.add(open);
+            Listing ended = endedByRef.get(ref);
+            Listing open = openByRef.get(ref);
+            if (ended != null) found.add(ended);
+            if (open != null) found.add(open);
             return found;
         }
         List<String> names = namesIn(verdict.references(), verdict.messageId());

@@ -4,44 +4,29 @@ import java.util.ArrayList;
 import java.util.List;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
+import meridian.client.post.Post;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.SignedVerdict;
 import meridian.protocol.crypto.KeyUnavailableException;
-import meridian.protocol.port.Loop;
-/// Signs and sends the verdicts of all shards, with one signature for all that have gathered. It belongs to the
-/// hub.
+/// Signs the verdicts of all shards, with one signature for all that leave together. It belongs to the hub.
 
 final class Notary {
-    /// Each signature costs a check at every payer under it, so verdicts gather for this long after one.
-    private static final long GATHERING_NANOS = 4_000_000;
-
     private final Gateway gateway;
-    private final Loop loop;
+    private final Post post;
     private final List<PayeeEvent.Said> unsigned = new ArrayList<>();
-    private boolean isPlanned;
-    private long nextNanos;
 
-    Notary(Gateway gateway, Loop loop) {
+    Notary(Gateway gateway, Post post) {
         this.gateway = gateway;
-        this.loop = loop;
-        nextNanos = loop.nanoTime();
+        this.post = post;
     }
 
+    /// Each signature costs a check at every payer under it, so none is made sooner than its letters can leave.
     void add(PayeeEvent.Said verdict) {
+        if (unsigned.isEmpty()) post.beforeDeparture(this::sign);
         unsigned.add(verdict);
     }
 
-    void flush() {
-        if (unsigned.isEmpty() || isPlanned) return;
-        long waitNanos = nextNanos - loop.nanoTime();
-        isPlanned = waitNanos > 0;
-        if (isPlanned) loop.after(waitNanos, this::sign);
-        else sign();
-    }
-
     private void sign() {
-        isPlanned = false;
-        nextNanos = loop.nanoTime() + GATHERING_NANOS;
         try {
             List<SignedVerdict> signed = SignedVerdict.signAll(
                     gateway.bank(),

@@ -22,7 +22,7 @@ final class OfferRouting {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     sealed interface Placement {
-        /// @param account that the directory lists, or null
+        /// With the account that the directory lists, if any.
         record Here(@Nullable AccountId account) implements Placement {}
 
         record Misrouted(String code) implements Placement {}

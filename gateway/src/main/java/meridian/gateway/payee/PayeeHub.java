@@ -87,7 +87,7 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
         listings = new Listings(heap);
         rooms = new OfferRooms(gateway, heap);
         outcomes = new OwedOutcomes(gateway.lineage(), loop, tray, credits, this::standsAlone, heap);
-        notary = new Notary(gateway, loop);
+        notary = new Notary(gateway, post);
     }
 
     /// Any thread may call it.
@@ -149,7 +149,6 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
             workers.get(i).sendAll(tasks.get(i));
             tasks.get(i).clear();
         }
-        notary.flush();
     }
 
     private void plan(UUID id, OfferTask task) {

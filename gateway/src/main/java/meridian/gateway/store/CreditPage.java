@@ -4,6 +4,6 @@ import java.util.List;
 /// The credits of one page of the feed, in its order.
 
 public record CreditPage(List<Credit> credits, Seen seen) {
-    /// @param wasAccepted whether its reference says that this bank was asked
+    /// It was accepted if its reference says that this bank was asked.
     public record Credit(Fate fate, boolean wasAccepted) {}
 }

@@ -35,7 +35,8 @@ class StarvedHostsTest {
     void anOfferDoesNotRunOutBesideAnotherBanksBulk() {
         assertEquals(Verdict.PAID, offerToAStarvedPayeeAfter(0));
 
-        Verdict verdict = offerToAStarvedPayeeAfter(300);
+        assertEquals(Verdict.PAID, offerToAStarvedPayeeAfter(300));
+        Verdict verdict = offerToAStarvedPayeeAfter(1000);
         promise(() -> assertEquals("", verdict.code()));
     }
 
