@@ -165,15 +165,15 @@ final class Withdrawal {
         return bank.cluster().dataOf(gateway).resolve(bank.name());
     }
 
-    /// A bank's folder lies inside its gateway's data folder. Its waiting messages stay, since nothing could bring
-    /// them back, and the gateway itself drops those of voided transfers.
+    /// A bank's folder lies inside its gateway's data folder. Its store stays, since nothing could bring the
+    /// waiting messages back, and the gateway itself drops what a ceremony has voided.
     static void setAside(Path data) throws IOException {
         if (!Files.exists(data)) return;
         Path aside = data.resolveSibling(
                 data.getFileName() + ".abandoned-" + Instant.now().getEpochSecond());
         List<Path> leaving;
         try (Stream<Path> files = Files.list(data)) {
-            leaving = files.filter(file -> !file.getFileName().toString().matches("(letters|inbox-mark)\\..*"))
+            leaving = files.filter(file -> !file.getFileName().toString().matches("(store|letters|inbox-mark)\\..*"))
                     .toList();
         }
         if (leaving.isEmpty()) return;

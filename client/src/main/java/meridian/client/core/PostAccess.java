@@ -1,5 +1,7 @@
 package meridian.client.core;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +60,11 @@ public final class PostAccess {
 
     /// Like [Gateway#feed], but it needs no quorum. Callers may be told of its entries, so those raise their floor.
     public CompletableFuture<Page> feed(long fromHeight, int restarts, Duration timeout) {
+        return feed(fromHeight, restarts, true, timeout);
+    }
+
+    /// The same, but it raises no floor unless `tellsCallers`.
+    public CompletableFuture<Page> feed(long fromHeight, int restarts, boolean tellsCallers, Duration timeout) {
         var position = new FeedPosition(fromHeight, 0, restarts);
         return call(
                 timeout,
@@ -66,7 +73,7 @@ public final class PostAccess {
                         () -> engine.reads
                                 .provenPage(fromHeight, 0, deadline)
                                 .thenCompose(page -> engine.rosters.named(page, deadline))
-                                .thenCompose(page -> onceGiven(page, deadline)),
+                                .thenCompose(page -> tellsCallers ? onceGiven(page, deadline) : completedFuture(page)),
                         Page::new));
     }
 

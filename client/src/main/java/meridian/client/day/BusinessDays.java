@@ -66,10 +66,9 @@ public record BusinessDays(
     /// The open day up to now, for one account or with null for all that moved. The caller closes it.
     public Statement today(@Nullable AccountId only) throws IOException {
         requireOwn(only);
-        book.start();
         LedgerFacts now = await(gateway.facts(minHeight, patience));
         int lineage = feed().lineage();
-        book.prepare(lineage);
+        book.prepare(lineage, patience);
         book.awaitHeight(now.day(), now.height(), patience);
         Long first = book.use(lineage, index -> index.startOfKept(now.day(), now.height()));
         return sorted(
@@ -122,14 +121,13 @@ public record BusinessDays(
 
     private Closed requireClosed(long day) {
         if (day < 1) throw new IllegalArgumentException("days count from 1");
-        book.start();
         LedgerFacts now = await(gateway.facts(minHeight, patience));
         if (day >= now.day()) {
             throw new AbsentException(
                     "day_not_closed", "day " + day + " is not closed; the open day is " + now.day(), now.height());
         }
         int lineage = feed().lineage();
-        book.prepare(lineage);
+        book.prepare(lineage, patience);
         return new Closed(day, now, lineage);
     }
 
@@ -243,12 +241,13 @@ public record BusinessDays(
         BalanceProof now = await(gateway.withOwnFloor().balance(account, day.asOf(), patience));
         AccountState state = now.state()
                 .orElseThrow(() -> new AbsentException("unknown_account", "there is no such account", now.height()));
-        Later later = book.use(
-                lineage,
-                index -> isClosed && index.hasEntriesOf(day.number())
-                        ? new Later(
-                                index.find(account, day.number() + 1, Long.MAX_VALUE, _ -> true), index.nextHeight())
-                        : null);
+        Later later = book.use(lineage, index -> {
+            // Before the search, since the index grows meanwhile.
+            long nextHeight = index.nextHeight();
+            return isClosed && index.hasEntriesOf(day.number())
+                    ? new Later(index.find(account, day.number() + 1, Long.MAX_VALUE, _ -> true), nextHeight)
+                    : null;
+        });
         FeedEntry next = later != null && later.next != null
                 ? later.next
                 : feed().find(

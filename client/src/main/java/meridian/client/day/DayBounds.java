@@ -51,7 +51,7 @@ final class DayBounds {
         return end;
     }
 
-    void remember(long day, long lastHeight) throws IOException {
+    void remember(long day, long lastHeight) {
         hints.remember(day, lastHeight);
     }
 

@@ -2,12 +2,14 @@ package meridian.client.day;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
-import meridian.client.Feed;
+import java.util.stream.LongStream;
+import meridian.client.table.Table;
+import meridian.client.table.TableChanges;
+import meridian.client.table.Tables;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -15,170 +17,190 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
 
 /// What has been read of a bank's feed: the totals of every closed day, and for the last few and the open one the
 /// debits and credits by account. Entries and totals change in one write, so a day's table always holds exactly what
-/// its totals cover. After any exception it must be closed. For one thread at a time.
-final class DayIndex implements AutoCloseable {
+/// its totals cover. After any exception it must be given up. One thread changes it. Others may read meanwhile, but not
+/// during [#begin], [#abandon] or [#dropOldDays].
+final class DayIndex {
     /// The closed days whose entries are kept.
     static final int KEPT_DAYS = 3;
-
-    /// The most that is read again after a crash. A small bank would take hours to fill a write buffer.
-    static final int UNSAVED_HEIGHTS = 10_000;
 
     private static final byte[] OPEN_DAY = {0};
     private static final FeedEntry.Event[] EVENTS = FeedEntry.Event.values();
 
-    private final DayTables tables;
-    private @Nullable Totals open;
-    private long savedHeight;
+    /// What has been written of the open day.
+    private record Written(long day, long firstHeight, long nextHeight) {
+        static final Written NOTHING = new Written(0, 0, 0);
 
-    DayIndex(Path folder) throws RocksDBException {
-        tables = new DayTables(folder);
-        try {
-            open = totalsAt(OPEN_DAY);
-            // A table goes at once, and the position that has moved past it may not have been saved.
-            if (open != null && !tables.days().containsKey(open.day())) abandon();
-        } catch (RocksDBException | RuntimeException e) {
-            tables.close();
-            throw e;
+        static Written of(Totals open) {
+            return new Written(open.day(), open.firstHeight(), open.throughHeight() + 1);
         }
+    }
+
+    private final Tables tables;
+    private @Nullable Totals open;
+    private volatile Written written = Written.NOTHING;
+
+    DayIndex(Tables tables) {
+        this.tables = tables;
+        Totals stored = totalsAt(OPEN_DAY);
+        // A table goes at once, and the totals that have moved past it may not have been saved.
+        if (stored != null && has(stored.day())) {
+            open = stored;
+            written = Written.of(stored);
+        } else {
+            abandon();
+        }
+    }
+
+    /// Forgets the totals of closed days too.
+    static void clear(Tables tables) {
+        tables.drop(Table.TOTALS);
+        dropBefore(tables, Long.MAX_VALUE);
     }
 
     /// The day that is being read, or 0.
     long openDay() {
-        return open == null ? 0 : open.day();
+        return written.day;
     }
 
     /// The height from which the feed is to be added, or 0 if no day is being read.
     long nextHeight() {
-        return open == null ? 0 : open.throughHeight() + 1;
+        return written.nextHeight;
     }
 
     /// Starts to read at the first height of a day, and forgets all entries.
-    void begin(long day, long firstHeight) throws RocksDBException {
+    void begin(long day, long firstHeight) {
         abandon();
         open = new Totals(day, firstHeight);
+        written = Written.of(open);
     }
 
     /// Forgets all entries, and keeps the totals of closed days.
-    void abandon() throws RocksDBException {
+    void abandon() {
         open = null;
-        try (var batch = new WriteBatch()) {
-            batch.delete(OPEN_DAY);
-            tables.write(batch);
+        written = Written.NOTHING;
+        if (totalsAt(OPEN_DAY) != null) {
+            tables.write(new TableChanges().delete(Table.TOTALS, OPEN_DAY));
+            tables.save();
         }
-        // A table goes at once, so no crash may bring back a position that counts on it.
-        tables.flush();
-        tables.dropBefore(Long.MAX_VALUE);
+        dropBefore(tables, Long.MAX_VALUE);
     }
 
-    /// Takes the page that begins at [#nextHeight].
-    void add(Feed page) throws RocksDBException {
+    /// Adds the rows of the page that begins at [#nextHeight]. Call [#wrote] once they are written.
+    void add(List<FeedEntry> entries, long throughHeight, TableChanges changes) {
         Totals totals = requireNonNull(open);
-        long dayBefore = totals.day();
-        ColumnFamilyHandle table = tables.of(totals.day());
-        try (var batch = new WriteBatch()) {
-            for (FeedEntry entry : page.entries()) {
-                if (entry.event().movesMoney()) {
-                    totals.add(entry);
-                    batch.put(table, keyOf(entry), valueOf(entry));
-                } else if (entry.event() == FeedEntry.Event.DAY_CLOSED) {
-                    if (entry.amount() != totals.day()) throw new IllegalStateException("days close out of turn");
-                    totals.reach(entry.height());
-                    batch.put(keyOf(totals.day()), totals.encoded());
-                    totals = new Totals(totals.day() + 1, entry.height() + 1);
-                    table = tables.of(totals.day());
-                }
+        Table table = tableOf(totals.day());
+        for (FeedEntry entry : entries) {
+            if (entry.event().movesMoney()) {
+                totals.add(entry);
+                changes.put(table, keyOf(entry), valueOf(entry));
+            } else if (entry.event() == FeedEntry.Event.DAY_CLOSED) {
+                if (entry.amount() != totals.day()) throw new IllegalStateException("days close out of turn");
+                totals.reach(entry.height());
+                changes.put(Table.TOTALS, keyOf(totals.day()), totals.encoded());
+                totals = new Totals(totals.day() + 1, entry.height() + 1);
+                table = tableOf(totals.day());
             }
-            totals.reach(page.throughHeight());
-            batch.put(OPEN_DAY, totals.encoded());
-            tables.write(batch);
         }
+        totals.reach(throughHeight);
+        changes.put(Table.TOTALS, OPEN_DAY, totals.encoded());
         open = totals;
-        boolean hasClosed = totals.day() != dayBefore;
-        if (hasClosed) tables.dropBefore(totals.day() - KEPT_DAYS);
-        if (hasClosed || totals.throughHeight() - savedHeight >= UNSAVED_HEIGHTS) {
-            savedHeight = totals.throughHeight();
-            tables.beginFlush();
-        }
     }
 
-    /// Takes the totals of a closed day that was read some other way.
-    void keep(Totals closed) throws RocksDBException {
-        try (var batch = new WriteBatch()) {
-            batch.put(keyOf(closed.day()), closed.encoded());
-            tables.write(batch);
-        }
-        tables.flush();
+    /// Says whether a day has closed, so that it is time to [#dropOldDays].
+    boolean wrote() {
+        long dayBefore = written.day;
+        written = Written.of(requireNonNull(open));
+        return written.day != dayBefore;
+    }
+
+    void dropOldDays() {
+        dropBefore(tables, written.day - KEPT_DAYS);
+        tables.beginToSave();
+    }
+
+    /// Takes the totals of a closed day that was read some other way. Any thread may call it.
+    void keep(Totals closed) {
+        tables.write(new TableChanges().put(Table.TOTALS, keyOf(closed.day()), closed.encoded()));
+        tables.save();
     }
 
     @Nullable
-    Totals closed(long day) throws RocksDBException {
+    Totals closed(long day) {
         return totalsAt(keyOf(day));
     }
 
     /// Whether it has all entries of this closed day, and all since up to [#nextHeight].
     boolean hasEntriesOf(long day) {
-        return day < openDay() && tables.days().containsKey(day);
+        return day < openDay() && has(day);
     }
 
     /// The first height of a day, closed or not, whose entries it has up to a height. Otherwise 0.
-    long startOfKept(long day, long throughHeight) throws RocksDBException {
-        if (throughHeight >= nextHeight() || !tables.days().containsKey(day)) return 0;
-        Totals totals = day == openDay() ? open : closed(day);
+    long startOfKept(long day, long throughHeight) {
+        Written now = written;
+        if (throughHeight >= now.nextHeight || !has(day)) return 0;
+        if (day == now.day) return now.firstHeight;
+        Totals totals = closed(day);
         return totals == null ? 0 : totals.firstHeight();
     }
 
     /// The next entries of a day that it has, by account, and each account's in the ledger's order.
     ///
     /// @param after the last one of the call before
-    List<FeedEntry> next(long day, int bank, @Nullable AccountId only, @Nullable FeedEntry after, int most)
-            throws RocksDBException {
+    List<FeedEntry> next(long day, int bank, @Nullable AccountId only, @Nullable FeedEntry after, int most) {
         var entries = new ArrayList<FeedEntry>();
-        try (RocksIterator rows = tables.db().newIterator(tables.of(day))) {
-            if (after == null) rows.seek(keyOf(only == null ? 0 : only.number()));
-            else rows.seek(new Writer().raw(keyOf(after)).u8(0).toBytes());
-            for (; rows.isValid() && entries.size() < most; rows.next()) {
-                var key = new Reader(rows.key());
-                var account = new AccountId(bank, key.u64());
-                if (only != null && !account.equals(only)) break;
-                entries.add(entry(account, key, new Reader(rows.value())));
-            }
-            rows.status();
-        }
+        byte[] from = after == null
+                ? keyOf(only == null ? 0 : only.number())
+                : new Writer().raw(keyOf(after)).u8(0).toBytes();
+        tables.scan(Table.ofDay(day), from, (stored, value) -> {
+            var key = new Reader(stored);
+            var account = new AccountId(bank, key.u64());
+            if (only != null && !account.equals(only)) return false;
+            entries.add(entry(account, key, new Reader(value)));
+            return entries.size() < most;
+        });
         return entries;
     }
 
     /// Shows `wanted` an account's entries in some days, in the ledger's order, until it says yes.
     @Nullable
-    FeedEntry find(AccountId account, long firstDay, long lastDay, Predicate<FeedEntry> wanted)
-            throws RocksDBException {
-        for (var table : tables.days().subMap(firstDay, true, lastDay, true).values()) {
-            try (RocksIterator rows = tables.db().newIterator(table)) {
-                for (rows.seek(keyOf(account.number())); rows.isValid(); rows.next()) {
-                    var key = new Reader(rows.key());
-                    if (key.u64() != account.number()) break;
-                    FeedEntry entry = entry(account, key, new Reader(rows.value()));
-                    if (wanted.test(entry)) return entry;
-                }
-                rows.status();
-            }
+    FeedEntry find(AccountId account, long firstDay, long lastDay, Predicate<FeedEntry> wanted) {
+        var found = new ArrayList<FeedEntry>(1);
+        for (long day : daysIn(tables).sorted().toArray()) {
+            if (day < firstDay || day > lastDay || !found.isEmpty()) continue;
+            tables.scanUnder(Table.ofDay(day), keyOf(account.number()), (stored, value) -> {
+                var key = new Reader(stored);
+                key.skip(Long.BYTES);
+                FeedEntry entry = entry(account, key, new Reader(value));
+                if (wanted.test(entry)) found.add(entry);
+                return found.isEmpty();
+            });
         }
-        return null;
+        return found.isEmpty() ? null : found.getFirst();
     }
 
-    @Override
-    public void close() {
-        tables.close();
+    private Table tableOf(long day) {
+        Table table = Table.ofDay(day);
+        tables.create(table);
+        return table;
     }
 
-    private @Nullable Totals totalsAt(byte[] key) throws RocksDBException {
-        byte[] stored = tables.db().get(key);
+    private boolean has(long day) {
+        return tables.all().contains(Table.ofDay(day));
+    }
+
+    private static LongStream daysIn(Tables tables) {
+        return tables.all().stream().flatMapToLong(table -> table.day().stream());
+    }
+
+    private static void dropBefore(Tables tables, long day) {
+        daysIn(tables).filter(each -> each < day).sorted().forEach(each -> tables.drop(Table.ofDay(each)));
+    }
+
+    private @Nullable Totals totalsAt(byte[] key) {
+        byte[] stored = tables.get(Table.TOTALS, key);
         return stored == null ? null : Reader.decode(stored, Totals::read);
     }
 

@@ -10,13 +10,16 @@ import meridian.protocol.wire.Writer;
 final class Heights implements Writable {
     private final TreeMap<Long, Long> lastByFirst = new TreeMap<>();
 
-    /// Adds a range of which no height is in the set yet.
     void add(long first, long last) {
-        Map.Entry<Long, Long> below = lastByFirst.floorEntry(first);
-        Long endOfAbove = lastByFirst.remove(last + 1);
-        lastByFirst.put(
-                below != null && below.getValue() == first - 1 ? below.getKey() : first,
-                endOfAbove == null ? last : endOfAbove);
+        long from = first;
+        long through = last;
+        for (Map.Entry<Long, Long> met;
+                (met = lastByFirst.floorEntry(last + 1)) != null && met.getValue() >= first - 1; ) {
+            from = Math.min(from, met.getKey());
+            through = Math.max(through, met.getValue());
+            lastByFirst.remove(met.getKey());
+        }
+        lastByFirst.put(from, through);
     }
 
     /// The highest height up to this one that is not in the set, or 0.

@@ -1,60 +1,47 @@
 package meridian.client.hold;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import meridian.client.Feed;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
-import meridian.client.store.DiskFaults;
+import meridian.client.hold.HoldView.Finding;
+import meridian.client.view.FeedReader;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.BalanceProof;
-import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Handover;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /// Finds what became of the holds that a bank pays or is paid by.
 ///
 /// It reads the bank's feed from the newest height back to the hold's placing, and keeps an index of what it has read.
 /// So a bank that never asks pays nothing, no height is read twice, and a gateway that was wiped finds a recent hold
-/// without reading all of history. Only an id that was never placed takes the whole feed, once.
-public final class HoldBook implements AutoCloseable {
+/// without reading all of history. Only an id that was never placed takes the whole feed, once. After its first
+/// search it also takes the pages that the [FeedReader] reads for others.
+public final class HoldBook {
     /// In heights. Each further step back is twice as long.
     private static final long FIRST_STEP = 256;
 
     private static final Duration PROOF_PATIENCE = Duration.ofSeconds(1);
 
     private final Gateway gateway;
-    private final Path folder;
+    private final HoldView view;
 
-    /// Of earlier releases, whose index could lose entries unnoticed.
-    private final Path untrusted;
-
+    /// One search at a time, so that no height is read twice.
     private final ReentrantLock lock = new ReentrantLock(true);
 
-    // Guarded by the lock.
-    private @Nullable HoldIndex index;
-    private boolean closed;
-
-    /// @param data the gateway's data folder
-    public HoldBook(Gateway gateway, Path data) {
+    public HoldBook(Gateway gateway, FeedReader reader) {
         this.gateway = gateway;
-        String owner = gateway.genesis().hash() + "-" + gateway.bank();
-        this.folder = data.resolve("holds.2-" + owner);
-        this.untrusted = data.resolve("holds.1-" + owner);
+        view = new HoldView(reader);
     }
 
     /// Blocks until the answer is proven, at `minHeight` or above.
@@ -111,63 +98,37 @@ public final class HoldBook implements AutoCloseable {
         if (!lock.tryLock(left(deadlineNanos).toNanos(), TimeUnit.NANOSECONDS)) throw stillReading();
         try {
             return new HoldLookup(search(lineage, payerBank, id, now.height(), deadlineNanos), now.height());
-        } catch (RocksDBException e) {
-            if (index != null) index.close();
-            index = null;
-            if (!DiskFaults.isDamage(e))
-                throw new UnavailableException("the index of holds failed, and is tried again: " + e.getMessage());
-            destroy(folder);
-            throw new UnavailableException("the index of holds failed, and is begun anew: " + e.getMessage());
-        } finally {
-            lock.unlock();
-        }
-    }
-
-    /// Call it once the gateway has stopped, which ends any search.
-    @Override
-    public void close() {
-        lock.lock();
-        try {
-            closed = true;
-            if (index != null) index.close();
         } finally {
             lock.unlock();
         }
     }
 
     private @Nullable HoldFate search(int lineage, int payerBank, UUID id, long asOf, long deadlineNanos)
-            throws RocksDBException {
-        if (closed) throw new UnavailableException("the gateway has stopped");
-        if (index == null) {
-            if (Files.exists(untrusted)) destroy(untrusted);
-            index = new HoldIndex(folder);
-        }
-        Heights read = index.heightsRead(lineage);
+            throws InterruptedException {
         for (long step = FIRST_STEP; ; step = Math.min(2 * step, asOf)) {
-            long missing = read.highestMissing(asOf);
-            HoldFate fate = index.find(lineage, payerBank, id, asOf);
+            Finding found = within(deadlineNanos, view.find(lineage, payerBank, id, asOf));
+            long missing = found.highestMissing();
+            HoldFate fate = found.fate();
             if (missing == 0 || (fate != null && fate.placed().height() > missing)) return fate;
-            for (long from = Math.max(read.startOfGap(missing), missing - step + 1); from <= missing; ) {
+
+            for (long from = Math.max(found.startOfGap(), missing - step + 1); from <= missing; ) {
                 Feed page = await(gateway.withOwnFloor()
                         .withNoCaller()
                         .feed(from, 0, Feed.PRESENT, missing, left(deadlineNanos)));
-                long through = Math.min(page.throughHeight(), missing);
-                if (through < from) continue;
-                List<FeedEntry> entries = page.entries().stream()
-                        .filter(entry -> entry.height() <= through)
-                        .toList();
-                read.add(from, through);
-                index.add(lineage, entries, read);
-                from = through + 1;
+                if (page.throughHeight() < from) continue;
+                var _ = within(deadlineNanos, view.add(lineage, from, page));
+                from = page.throughHeight() + 1;
             }
         }
     }
 
-    private static void destroy(Path folder) {
-        try (var options = new Options()) {
-            RocksDB.destroyDB(folder.toString(), options);
-        } catch (RocksDBException e) {
-            throw new UncheckedIOException(new IOException("cannot delete " + folder, e));
+    private static <T> T within(long deadlineNanos, CompletableFuture<T> step) throws InterruptedException {
+        try {
+            return step.get(left(deadlineNanos).toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            throw stillReading();
+        } catch (ExecutionException _) {
+            return await(step);
         }
     }
 

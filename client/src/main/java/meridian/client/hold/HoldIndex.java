@@ -1,14 +1,13 @@
 package meridian.client.hold;
 
-import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import meridian.client.hold.HoldFate.Position;
 import meridian.client.hold.HoldFate.State;
-import meridian.client.store.RocksLogs;
-import meridian.client.store.RocksOwner;
-import meridian.client.store.RocksTables;
+import meridian.client.table.Table;
+import meridian.client.table.TableChanges;
+import meridian.client.table.Tables;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -16,112 +15,67 @@ import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Cache;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /// The feed entries about holds, by hold, and the heights at which none is missing. Both change in one write, so a
-/// crash loses work and nothing else. There is no log: RocksDB takes a cut list of its files for a torn write, and
-/// would
-/// replay the newer heights of a log over the entries that it has forgotten.
-///
-/// Every key begins with a *lineage*, since a restart ceremony may abandon heights that were read before it.
-final class HoldIndex implements AutoCloseable {
-    private static final long WRITE_BUFFER_BYTES = 4 << 20;
+/// crash loses work and nothing else. After any exception it must be given up. For one thread at a time.
+final class HoldIndex {
+    private static final byte[] HEIGHTS = {0};
 
-    static {
-        RocksDB.loadLibrary();
+    private final Tables tables;
+    private final Heights read;
+
+    HoldIndex(Tables tables) {
+        this.tables = tables;
+        byte[] stored = tables.get(Table.HOLDS, HEIGHTS);
+        read = stored == null ? new Heights() : Heights.read(new Reader(stored));
     }
 
-    /// For all the banks of a process.
-    private static final Cache CACHE = new LRUCache(32 << 20);
-
-    private final Options options = new Options()
-            .setCreateIfMissing(true)
-            .setTableFormatConfig(RocksTables.within(CACHE))
-            .setWriteBufferSize(WRITE_BUFFER_BYTES)
-            .setStatsDumpPeriodSec(0)
-            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-            .setKeepLogFileNum(2);
-    private final RocksDB db;
-
-    HoldIndex(Path folder) throws RocksDBException {
-        try {
-            db = RocksDB.open(options, RocksLogs.checked(folder));
-        } catch (RocksDBException e) {
-            options.close();
-            throw e;
-        }
-        try {
-            RocksOwner.require(db, folder);
-        } catch (RocksDBException e) {
-            close();
-            throw e;
-        }
+    Heights heightsRead() {
+        return read;
     }
 
-    Heights heightsRead(int lineage) throws RocksDBException {
-        byte[] stored = db.get(heightsKey(lineage));
-        return stored == null ? new Heights() : Heights.read(new Reader(stored));
-    }
-
-    /// @param entries those of the heights that `read` has gained
-    void add(int lineage, List<FeedEntry> entries, Heights read) throws RocksDBException {
-        try (var batch = new WriteBatch();
-                var unlogged = new WriteOptions().setDisableWAL(true)) {
-            for (FeedEntry entry : entries) {
-                State state = stateAfter(entry.event());
-                if (state == null) continue;
-                AccountId from = entry.payee() ? entry.counterparty() : entry.account();
-                AccountId to = entry.payee() ? entry.account() : entry.counterparty();
-                Writer key = prefix(lineage, from.bank(), entry.id())
-                        .u64(entry.height())
-                        .u32(entry.index());
-                Writer value = new Writer().u8(state.ordinal()).i64(from.key()).i64(to.key());
-                value.u64(entry.amount()).u64(entry.expiresMs()).put(entry.reference());
-                batch.put(key.toBytes(), value.toBytes());
-            }
-            batch.put(heightsKey(lineage), read.encoded());
-            db.write(unlogged, batch);
+    /// Adds the rows of a stretch of the feed, which must be written next.
+    TableChanges add(List<FeedEntry> entries, long fromHeight, long throughHeight, TableChanges changes) {
+        if (throughHeight < fromHeight) return changes;
+        for (FeedEntry entry : entries) {
+            State state = stateAfter(entry.event());
+            if (state == null) continue;
+            AccountId from = entry.payee() ? entry.counterparty() : entry.account();
+            AccountId to = entry.payee() ? entry.account() : entry.counterparty();
+            Writer key = prefix(from.bank(), entry.id()).u64(entry.height()).u32(entry.index());
+            Writer value = new Writer().u8(state.ordinal()).i64(from.key()).i64(to.key());
+            value.u64(entry.amount()).u64(entry.expiresMs()).put(entry.reference());
+            changes.put(Table.HOLDS, key.toBytes(), value.toBytes());
         }
+        read.add(fromHeight, throughHeight);
+        return changes.put(Table.HOLDS, HEIGHTS, read.encoded());
     }
 
     /// The fate of the latest hold with this id whose placing is in the index, by the entries up to a height.
     @Nullable
-    HoldFate find(int lineage, int payerBank, UUID id, long asOf) throws RocksDBException {
-        byte[] prefix = prefix(lineage, payerBank, id).toBytes();
-        State fate = State.OPEN;
-        Position ended = null;
-        try (RocksIterator entries = db.newIterator()) {
-            entries.seekForPrev(prefix(lineage, payerBank, id)
-                    .u64(asOf)
-                    .u32(Integer.MAX_VALUE)
-                    .toBytes());
-            for (; entries.isValid() && Arrays.mismatch(prefix, entries.key()) == prefix.length; entries.prev()) {
-                var key = new Reader(entries.key());
-                key.raw(prefix.length);
+    HoldFate find(int payerBank, UUID id, long asOf) {
+        byte[] prefix = prefix(payerBank, id).toBytes();
+        byte[] last = prefix(payerBank, id).u64(asOf).u32(Integer.MAX_VALUE).toBytes();
+        var found = new ArrayList<HoldFate>(1);
+        tables.scanBack(Table.HOLDS, last, new Tables.Visitor() {
+            private State fate = State.OPEN;
+            private @Nullable Position ended;
+
+            @Override
+            public boolean visit(byte[] stored, byte[] row) {
+                if (!Tables.beginsWith(stored, prefix)) return false;
+                var key = new Reader(stored);
+                key.skip(prefix.length);
                 var position = new Position(key.u64(), key.u32());
-                var value = new Reader(entries.value());
+                var value = new Reader(row);
                 State state = value.oneOf(State.values());
-                if (state == State.OPEN) return new HoldFate(fate, readTerms(id, value), position, ended);
+                if (state == State.OPEN) found.add(new HoldFate(fate, readTerms(id, value), position, ended));
                 fate = state;
                 ended = position;
+                return found.isEmpty();
             }
-            entries.status();
-        }
-        return null;
-    }
-
-    @Override
-    public void close() {
-        db.close();
-        options.close();
+        });
+        return found.isEmpty() ? null : found.getFirst();
     }
 
     private static Operation.Hold readTerms(UUID id, Reader in) {
@@ -139,15 +93,7 @@ final class HoldIndex implements AutoCloseable {
         };
     }
 
-    private static byte[] heightsKey(int lineage) {
-        return new Writer().u32(lineage).toBytes();
-    }
-
-    private static Writer prefix(int lineage, int payerBank, UUID id) {
-        return new Writer()
-                .u32(lineage)
-                .u16(payerBank)
-                .i64(id.getMostSignificantBits())
-                .i64(id.getLeastSignificantBits());
+    private static Writer prefix(int payerBank, UUID id) {
+        return new Writer().u16(payerBank).i64(id.getMostSignificantBits()).i64(id.getLeastSignificantBits());
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import meridian.client.GatewayState;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -19,18 +20,21 @@ import meridian.client.core.GatewayListener;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.Heap;
 import meridian.client.day.BusinessDays;
-import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
 import meridian.client.store.AutomaticBackups;
 import meridian.client.store.BackupOwner;
+import meridian.client.store.BackupSeries;
 import meridian.client.store.BackupSettings;
 import meridian.client.store.BackupStatus;
 import meridian.client.store.MinuteFiles;
 import meridian.client.store.RocksResources;
 import meridian.client.store.RocksStore;
+import meridian.client.store.SealedBackups;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
+import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.Message;
@@ -61,12 +65,16 @@ public final class HostedGateway implements AutoCloseable {
     private final SocketLoop loop;
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
-    private final HoldBook holds;
-    private final DayBook days;
+    private final BankStore bankStore;
+
+    /// Its folder and its role: what a gateway that has lost its disk still has, and its twin has not.
+    private final long backupPlace;
+
     private final List<Runnable> closers = new ArrayList<>();
     private final Roster given;
     /// The last roster that it has proven in any life, or else the given one.
     private volatile Roster known;
+    private volatile Supplier<BackupStatus> otherBackups = () -> new BackupStatus(Duration.ZERO, 0, 0, null);
     private volatile TlsNetwork network;
     private PublicKey gatewayKey;
     private boolean closed;
@@ -125,12 +133,16 @@ public final class HostedGateway implements AutoCloseable {
                 new SecureRandom());
         gateway = new Gateway(
                 environment, config.paymentKey(), new Events(config.settings().spare()));
-        holds = new HoldBook(gateway, data);
-        days = new DayBook(gateway, data);
+        bankStore = new BankStore(gateway, data);
+        String folder = data.toAbsolutePath().normalize().toString();
+        backupPlace = Sha256.of(
+                        "backup-place/1",
+                        out -> out.text(folder).bool(config.settings().spare()))
+                .a();
         gateway.start();
         network.start(gateway);
         backups.start(store);
-        days.resume();
+        bankStore.resume();
         if (!known.equals(given)) loop.post(() -> dialInTurn(false));
     }
 
@@ -162,12 +174,22 @@ public final class HostedGateway implements AutoCloseable {
 
     /// Statements and net positions, whose index and temporary files go in its data folder.
     public BusinessDays days(long minHeight, Duration patience) {
-        return new BusinessDays(gateway, days, data, minHeight, patience);
+        return new BusinessDays(gateway, bankStore.days, data, minHeight, patience);
     }
 
     /// What became of holds, from an index in its data folder.
     public HoldBook holds() {
-        return holds;
+        return bankStore.holds;
+    }
+
+    /// For messages between banks, which keep their part in it.
+    public BankStore bankStore() {
+        return bankStore;
+    }
+
+    /// For messages between banks, which have the secrets.
+    public SealedBackups sealedBackups(BackupSeries series, Supplier<List<Hash>> secrets) {
+        return backups.sealed(series, backupPlace, secrets);
     }
 
     /// For its traffic counts, and for why a node cannot be reached.
@@ -189,7 +211,12 @@ public final class HostedGateway implements AutoCloseable {
 
     /// How its automatic backups are doing.
     public BackupStatus backupStatus() {
-        return backups.status();
+        return backups.status().with(otherBackups.get());
+    }
+
+    /// Has [#backupStatus] count these too.
+    public void alsoBacksUp(Supplier<BackupStatus> others) {
+        otherBackups = others;
     }
 
     /// Copies its store, while it runs, into a folder that must not exist: see [meridian.client.store.Backups].
@@ -240,8 +267,7 @@ public final class HostedGateway implements AutoCloseable {
         loop.close();
         gateway.stop();
         closers.forEach(Runnable::run);
-        holds.close();
-        days.close();
+        bankStore.close();
         backups.close();
         store.close();
         hasClosed = true;

@@ -7,10 +7,13 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.port.ObjectStoreException;
 import org.jspecify.annotations.Nullable;
@@ -71,13 +74,20 @@ public final class AutomaticBackups implements AutoCloseable {
         chores.execute(this::backUpNow);
     }
 
+    /// Another series of the same gateway, in the same store and under the same key.
+    ///
+    /// @param place see [SealedBackups]
+    public SealedBackups sealed(BackupSeries series, long place, Supplier<List<Hash>> secrets) {
+        return new SealedBackups(shelf.of(series), data, place, secrets);
+    }
+
     public BackupStatus status() {
         BackupWriter current = writer;
         Manifest last = current == null ? null : current.last();
         long ageMillis = shelf.nowMillis() - (last == null ? emptyMillis : last.timeMillis());
         return new BackupStatus(
                 Duration.ofMillis(Math.max(0, ageMillis)),
-                last == null ? 0 : last.summary().marker().height(),
+                last == null ? 0 : last.ids().marker().height(),
                 current == null ? 0 : current.pendingBytes(),
                 problem);
     }

@@ -50,7 +50,7 @@ public record BackupSettings(ObjectStore store, Duration interval) {
     }
 
     private static boolean isBeside(Path data, Manifest backup) {
-        IndexSummary of = backup.summary();
+        IndexSummary of = backup.ids();
         Path pieces = folderBeside(data).resolve(BackupShelf.piecesOf(of.ledger(), of.bank()));
         return backup.hashes().stream().allMatch(hash -> Files.exists(pieces.resolve(hash.toString())));
     }

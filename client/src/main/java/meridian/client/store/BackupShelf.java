@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.locks.Lock;
@@ -50,6 +51,9 @@ final class BackupShelf {
     /// The banks that share a store take turns to read its listings and manifests, so that the memory which it can
     /// make them use does not grow with their number.
     private static final Map<ObjectStore, Lock> TURNS = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /// A bank has eight gateways at most, each with a few.
+    private static final int MOST_HELD = 256;
 
     private static final int READ_BYTES = 4 << 20;
     private static final Pattern MANIFEST = Pattern.compile("\\d{1,18}-[0-9a-f-]{36}");
@@ -102,6 +106,7 @@ final class BackupShelf {
     }
 
     private final ObjectStore store;
+    private final BackupSeries series;
     private final BackupOwner owner;
     private final Supplier<Signer> key;
     private final InstantSource clock;
@@ -110,20 +115,30 @@ final class BackupShelf {
     private final String ownRemovals = "-" + UUID.randomUUID() + REMOVING;
 
     BackupShelf(ObjectStore store, BackupOwner owner, Supplier<Signer> key, InstantSource clock) {
+        this(store, BackupSeries.IDS, owner, key, clock);
+    }
+
+    BackupShelf(ObjectStore store, BackupSeries series, BackupOwner owner, Supplier<Signer> key, InstantSource clock) {
         this.store = store;
+        this.series = series;
         this.owner = owner;
         this.key = key;
         this.clock = clock;
-        manifests = folderOf(owner.domain().ledger(), owner.bank()) + "/manifests";
-        pieces = piecesOf(owner.domain().ledger(), owner.bank());
+        String folder = series.folderOf(owner.domain().ledger(), owner.bank());
+        manifests = folder + "/manifests";
+        pieces = folder + "/pieces";
+    }
+
+    BackupShelf of(BackupSeries other) {
+        return new BackupShelf(store, other, owner, key, clock);
+    }
+
+    BackupSeries series() {
+        return series;
     }
 
     static String piecesOf(Hash ledger, int bank) {
-        return folderOf(ledger, bank) + "/pieces";
-    }
-
-    private static String folderOf(Hash ledger, int bank) {
-        return "gateways/" + ledger + "/" + bank;
+        return BackupSeries.IDS.folderOf(ledger, bank) + "/pieces";
     }
 
     BackupOwner owner() {
@@ -142,12 +157,26 @@ final class BackupShelf {
         return new Claim();
     }
 
-    /// Only the payment key in use vouches for a backup. Its holder could pay twice anyway, and a key that was replaced
-    /// may be a thief's.
+    /// Only the payment key in use vouches for a backup. Its holder could pay twice anyway, and a key that was
+    /// replaced may be a thief's. But messages must outlive a change of that key, and only the bank's secret can
+    /// seal a piece of theirs. Views are rewound after a restart ceremony, so they may be from before one.
     boolean isTrusted(Manifest.Signed signed) {
-        return signed.manifest().summary().bank() == owner.bank()
-                && signed.manifest().restartEpoch() == owner.restartEpoch()
-                && owner.domain().verify(key.get().key(), signed.manifest(), signed.signature());
+        Manifest manifest = signed.manifest();
+        if (!manifest.isOf(series) || manifest.summary().bank() != owner.bank()) return false;
+        if (series == BackupSeries.IDS && manifest.restartEpoch() != owner.restartEpoch()) return false;
+        return series == BackupSeries.KEPT || owner.domain().verify(key.get().key(), manifest, signed.signature());
+    }
+
+    /// Those that are trusted, by name.
+    Map<String, Manifest> trusted() throws ObjectStoreException {
+        return inTurn(() -> {
+            var found = new TreeMap<String, Manifest>();
+            for (String name : manifests()) {
+                Manifest.Signed signed = read(name);
+                if (signed != null && isTrusted(signed) && found.size() < MOST_HELD) found.put(name, signed.manifest());
+            }
+            return found;
+        });
     }
 
     /// The names of those that the store says it has. Each is read only when it is needed, and then let go.
@@ -208,21 +237,23 @@ final class BackupShelf {
         return new HashSet<>(namesIn(pieces, PIECE).stream().map(Hash::fromHex).toList());
     }
 
-    void put(Piece piece, Supplier<InputStream> content) throws ObjectStoreException {
-        store.put(pieces + "/" + piece.hash(), piece.size(), content);
+    void put(Piece piece, PieceCipher cipher, Supplier<InputStream> content) throws ObjectStoreException {
+        store.put(pieces + "/" + piece.hash(), piece.size(), () -> cipher.encrypting(piece.hash(), content.get()));
     }
 
     /// Passes on whatever the store has, and then says whether that was the piece.
-    boolean fetch(Piece piece, Sink sink) throws ObjectStoreException, IOException {
+    boolean fetch(Piece piece, PieceCipher cipher, Sink sink) throws ObjectStoreException, IOException {
         MessageDigest digest = Sha256.newDigest();
+        PieceCipher.Stream decrypting = cipher.streamOf(piece.hash());
         for (int offset = 0; offset < piece.size(); offset += READ_BYTES) {
             int length = Math.min(READ_BYTES, piece.size() - offset);
             byte[] bytes = store.get(pieces + "/" + piece.hash(), offset, length);
             if (bytes == null || bytes.length != length) return false;
+            decrypting.turn(bytes, 0, length);
             digest.update(bytes);
             sink.accept(offset, bytes);
         }
-        return Hash.of(digest.digest()).equals(piece.hash());
+        return cipher.nameOf(Hash.of(digest.digest())).equals(piece.hash());
     }
 
     /// Withdraws the manifests that are `obsolete`, and removes the pieces that no other names.
@@ -285,7 +316,8 @@ final class BackupShelf {
     private Manifest.@Nullable Signed read(String name) throws ObjectStoreException {
         byte[] bytes = store.get(manifests + "/" + name, 0, MAX_MANIFEST_BYTES);
         try {
-            return bytes == null ? null : Reader.decode(bytes, Manifest.Signed::read);
+            Manifest.Signed signed = bytes == null ? null : Reader.decode(bytes, Manifest.Signed::read);
+            return signed != null && signed.manifest().isOf(series) ? signed : null;
         } catch (MalformedException _) {
             return null;
         }

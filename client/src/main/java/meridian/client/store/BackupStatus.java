@@ -16,6 +16,15 @@ public record BackupStatus(
         @Nullable String problem) {
     private static final Duration STALE_AFTER = Duration.ofMinutes(30);
 
+    /// The worse of both, at this one's height.
+    public BackupStatus with(BackupStatus other) {
+        return new BackupStatus(
+                age.compareTo(other.age) >= 0 ? age : other.age,
+                height,
+                pendingBytes + other.pendingBytes,
+                problem != null ? problem : other.problem);
+    }
+
     public boolean isStale() {
         return age.compareTo(STALE_AFTER) > 0;
     }

@@ -38,7 +38,7 @@ public final class Chores implements Executor {
         return true;
     }
 
-    Future<?> after(long millis, Runnable task) {
+    public Future<?> after(long millis, Runnable task) {
         return CLOCK.schedule(() -> execute(task), millis, MILLISECONDS);
     }
 

@@ -6,7 +6,6 @@ import meridian.client.core.port.GatewayStore.Marker;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.wire.MalformedException;
 import meridian.protocol.wire.Reader;
-import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
 /// The one record of an index that is not an id's. It is written in the same atomic batch as the ids that it counts.
@@ -14,7 +13,7 @@ import meridian.protocol.wire.Writer;
 /// @param salt keys the fingerprints, so that nobody can choose two operations that share one
 /// @param ids all that it has ever taken
 public record IndexSummary(Hash ledger, int bank, long salt, long ids, Marker marker, Forgotten forgotten)
-        implements Writable {
+        implements BackupSummary {
     /// No id has this length.
     static final byte[] KEY = "summary".getBytes(US_ASCII);
 

@@ -18,6 +18,10 @@ record LastBackup(Path file) {
         return new LastBackup(data.resolve("last-backup"));
     }
 
+    static LastBackup in(Path data, BackupSeries series) {
+        return series == BackupSeries.IDS ? in(data) : new LastBackup(data.resolve("last-backup-" + series.label()));
+    }
+
     @Nullable
     Manifest read() {
         try {

@@ -21,13 +21,15 @@ import meridian.protocol.wire.Writer;
 ///
 /// @param restartEpoch see [BackupOwner]
 /// @param timeMillis when a gateway last showed that it needs these pieces
-record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<File> files) implements Signable {
+record Manifest(BackupSummary summary, long restartEpoch, long timeMillis, List<File> files) implements Signable {
     static final int PIECE_BYTES = 32 << 20;
 
     /// An empty file in the backup of an index that was known to be whole.
     static final String WHOLE = "whole";
 
-    private static final int VERSION = 1;
+    /// The first is of an index of ids.
+    private static final int SEALED_VERSION = 2;
+
     private static final int MAX_LISTED = ObjectStore.MAX_LISTED;
     private static final int MAX_NAME_BYTES = 200;
     private static final Pattern NAME = Pattern.compile("(\\w+/)?\\w[\\w.-]*");
@@ -78,14 +80,23 @@ record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<F
         return files.stream().flatMap(file -> file.hashes().stream()).collect(toCollection(HashSet::new));
     }
 
-    /// How far along the bank's chain its index is.
+    /// Of a backup of [BackupSeries#IDS].
+    IndexSummary ids() {
+        return (IndexSummary) summary;
+    }
+
+    /// How far along the bank's chain or feed it is.
     long reach() {
-        return summary.chainLength();
+        return summary instanceof SealedSummary sealed ? sealed.reach() : ids().chainLength();
+    }
+
+    boolean isOf(BackupSeries series) {
+        return (series == BackupSeries.IDS) == (summary instanceof IndexSummary);
     }
 
     /// False if [IndexAudit] would say that it cannot tell, which is worth knowing before a terabyte is fetched.
     boolean canBeChecked() {
-        return summary.forgotten().ids() == 0 || files.stream().anyMatch(file -> file.name.equals(WHOLE));
+        return ids().forgotten().ids() == 0 || files.stream().anyMatch(file -> file.name.equals(WHOLE));
     }
 
     long sizeBytes() {
@@ -102,12 +113,17 @@ record Manifest(IndexSummary summary, long restartEpoch, long timeMillis, List<F
     }
 
     static Manifest read(Reader in) {
-        in.version(VERSION);
-        return new Manifest(IndexSummary.read(in), in.u64(), in.u64(), in.list(MAX_LISTED, File::read));
+        BackupSummary summary =
+                in.version(SEALED_VERSION) == SEALED_VERSION ? SealedSummary.read(in) : IndexSummary.read(in);
+        return new Manifest(summary, in.u64(), in.u64(), in.list(MAX_LISTED, File::read));
     }
 
     @Override
     public void write(Writer out) {
-        out.version(VERSION).put(summary).u64(restartEpoch).u64(timeMillis).list(files);
+        out.version(summary instanceof SealedSummary ? SEALED_VERSION : 1)
+                .put(summary)
+                .u64(restartEpoch)
+                .u64(timeMillis)
+                .list(files);
     }
 }

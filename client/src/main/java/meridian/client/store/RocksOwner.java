@@ -16,6 +16,10 @@ public final class RocksOwner {
 
     private RocksOwner() {}
 
+    public static boolean isKey(byte[] key) {
+        return Arrays.equals(key, KEY);
+    }
+
     /// Call it before any other use. One that names no owner yet is taken for this folder's.
     public static void require(RocksDB database, Path folder) throws RocksDBException {
         byte[] name = folder.getFileName().toString().getBytes(UTF_8);

@@ -133,6 +133,11 @@ public final class RocksResources implements AutoCloseable {
         Env.getDefault().incBackgroundThreadsIfNeeded(Math.min(threads + 1, MOST_MERGING_THREADS), Priority.LOW);
     }
 
+    /// For any other use of RocksDB that may come first.
+    public static void requireLibrary() {
+        RocksDB.loadLibrary();
+    }
+
     FilterMemory filterMemory() {
         return filterMemory;
     }

@@ -4,19 +4,20 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import meridian.client.Feed;
+import meridian.client.UnavailableException;
 import meridian.client.store.CutManifests;
+import meridian.client.table.TableChanges;
+import meridian.client.table.TableFolder;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.RocksDBException;
 
 class DayIndexTest {
     private static final AccountId ALICE = new AccountId(0, 1);
@@ -39,14 +39,16 @@ class DayIndexTest {
     void aDayHoldsExactlyItsEntriesAndTheirSumsAcrossARestart(@TempDir Path dir) throws Exception {
         var first = credit(5, ALICE, Long.MAX_VALUE);
         var second = credit(300, ALICE, Long.MAX_VALUE);
-        try (var index = new DayIndex(dir)) {
+        try (var store = new TableFolder(dir)) {
+            var index = new DayIndex(store.open());
             index.begin(7, 3);
-            index.add(page(9, first, entry(6, Event.HOLD_PLACED, ALICE, 9), credit(7, BOB, 2)));
+            add(store, index, page(9, first, entry(6, Event.HOLD_PLACED, ALICE, 9), credit(7, BOB, 2)));
         }
-        try (var index = new DayIndex(dir)) {
+        try (var store = new TableFolder(dir)) {
+            var index = new DayIndex(store.open());
             assertEquals(10, index.nextHeight());
             assertFalse(index.hasEntriesOf(7));
-            index.add(page(400, second, end(300, 7), credit(301, ALICE, 5)));
+            add(store, index, page(400, second, end(300, 7), credit(301, ALICE, 5)));
 
             NetPositions positions = requireNonNull(index.closed(7)).positions(400);
             assertEquals(new Day(7, 3, 300, 400), positions.day());
@@ -58,10 +60,11 @@ class DayIndexTest {
 
     @Test
     void entriesGoAfterAFewDaysAndTotalsStay(@TempDir Path dir) throws Exception {
-        try (var index = new DayIndex(dir)) {
+        try (var store = new TableFolder(dir)) {
+            var index = new DayIndex(store.open());
             index.begin(1, 1);
             for (int day = 1; day <= DayIndex.KEPT_DAYS + 1; day++)
-                index.add(page(day, credit(day, ALICE, day), end(day, day)));
+                add(store, index, page(day, credit(day, ALICE, day), end(day, day)));
 
             assertFalse(index.hasEntriesOf(1));
             assertTrue(index.hasEntriesOf(2));
@@ -79,19 +82,21 @@ class DayIndexTest {
         Path crashed = Files.createDirectory(scratch.resolve(dir.getFileName()));
         var saved = credit(1, ALICE, 1);
         var lost = credit(2, ALICE, 2);
-        try (var index = new DayIndex(dir)) {
+        try (var store = new TableFolder(dir)) {
+            var index = new DayIndex(store.open());
             index.begin(2, 1);
-            index.add(page(1, saved));
+            add(store, index, page(1, saved));
             index.keep(new Totals(1, 1));
-            index.add(page(2, lost));
+            add(store, index, page(2, lost));
             try (var files = Files.list(dir)) {
                 for (Path file : files.toList()) Files.copy(file, crashed.resolve(file.getFileName()));
             }
         }
-        try (var index = new DayIndex(crashed)) {
+        try (var store = new TableFolder(crashed)) {
+            var index = new DayIndex(store.open());
             assertEquals(2, index.nextHeight());
             assertEquals(List.of(saved), entries(index, ALICE, 2));
-            index.add(page(2, lost, end(2, 2)));
+            add(store, index, page(2, lost, end(2, 2)));
             assertEquals(
                     BigInteger.valueOf(3),
                     requireNonNull(index.closed(2)).positions(0).total().net());
@@ -99,35 +104,26 @@ class DayIndexTest {
     }
 
     @Test
-    void aQuietBanksPlaceIsSavedWithoutAStop(@TempDir Path dir) throws Exception {
-        try (var index = new DayIndex(dir)) {
-            index.begin(1, 1);
-            index.add(page(DayIndex.UNSAVED_HEIGHTS, credit(1, ALICE, 1)));
-            assertTimeoutPreemptively(Duration.ofMinutes(1), () -> {
-                while (savedFiles(dir) < 3) Thread.sleep(10);
-            });
-        }
-    }
-
-    @Test
     void theTotalsCoverOnlyEntriesThatAreThereWhereverTheListOfFilesIsCut(@TempDir Path dir, @TempDir Path scratch)
             throws Exception {
         for (int height = 1; height <= 3; height++) {
-            try (var index = new DayIndex(dir)) {
+            try (var store = new TableFolder(dir)) {
+                var index = new DayIndex(store.open());
                 if (height == 1) index.begin(1, 1);
-                if (height == 2) index.add(page(height, credit(height, ALICE, 1), end(height, 1)));
-                else index.add(page(height, credit(height, ALICE, 1)));
+                if (height == 2) add(store, index, page(height, credit(height, ALICE, 1), end(height, 1)));
+                else add(store, index, page(height, credit(height, ALICE, 1)));
             }
         }
         long furthest = 0;
         for (Path copy : CutManifests.of(dir, scratch)) {
-            try (var index = new DayIndex(copy)) {
+            try (var store = new TableFolder(copy)) {
+                var index = new DayIndex(store.open());
                 if (index.openDay() == 0) continue;
                 int kept = entries(index, ALICE, 1).size()
                         + entries(index, ALICE, 2).size();
                 assertEquals(index.nextHeight() - 1, kept, copy.toString());
                 furthest = Math.max(furthest, kept);
-            } catch (RocksDBException _) {
+            } catch (UnavailableException _) {
                 // Noticed, so the index is begun anew.
             }
         }
@@ -141,19 +137,21 @@ class DayIndexTest {
     void noHarmToAnyFileChangesADaysEntriesOrTotals(long seed, @TempDir Path dir) throws Exception {
         Path ours = dir.resolve("ours");
         for (Path folder : List.of(ours, dir.resolve("foreign"))) {
-            try (var index = new DayIndex(folder)) {
+            try (var store = new TableFolder(folder)) {
+                var index = new DayIndex(store.open());
                 index.begin(1, 1);
-                index.add(page(1, credit(1, ALICE, folder.equals(ours) ? 1 : 9)));
+                add(store, index, page(1, credit(1, ALICE, folder.equals(ours) ? 1 : 9)));
                 index.keep(new Totals(99, 1));
                 if (folder.equals(ours)) Harms.copy(ours, dir.resolve("older"));
-                index.add(page(5, end(2, 1), end(3, 2), end(4, 3), end(5, 4)));
+                add(store, index, page(5, end(2, 1), end(3, 2), end(4, 3), end(5, 4)));
             }
         }
         new Harms(seed, ours, List.of(dir.resolve("older"), dir.resolve("foreign")))
                 .checkEach(dir.resolve("scratch"), harmed -> {
-                    try (var index = new DayIndex(harmed)) {
+                    try (var store = new TableFolder(harmed)) {
+                        var index = new DayIndex(store.open());
                         if (index.openDay() == 0) return;
-                        if (index.openDay() == 1) index.add(page(2, end(2, 1)));
+                        if (index.openDay() == 1) add(store, index, page(2, end(2, 1)));
                         if (index.hasEntriesOf(1)) assertEquals(List.of(credit(1, ALICE, 1)), entries(index, ALICE, 1));
                         assertEquals(
                                 BigInteger.ONE,
@@ -161,17 +159,17 @@ class DayIndexTest {
                                         .positions(0)
                                         .total()
                                         .net());
-                    } catch (RocksDBException _) {
+                    } catch (UnavailableException _) {
                         // Noticed, so the index is begun anew.
                     }
                 });
     }
 
-    /// One from the beginning, and then one each for the totals and the entries.
-    private static long savedFiles(Path dir) throws Exception {
-        try (var files = Files.list(dir)) {
-            return files.filter(file -> file.toString().endsWith(".sst")).count();
-        }
+    private static void add(TableFolder store, DayIndex index, Feed page) {
+        var changes = new TableChanges();
+        index.add(page.entries(), page.throughHeight(), changes);
+        store.open().write(changes);
+        if (index.wrote()) index.dropOldDays();
     }
 
     private static List<FeedEntry> entries(DayIndex index, AccountId account, long day) throws Exception {

@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import meridian.client.UnavailableException;
 import meridian.client.store.CutManifests;
+import meridian.client.table.TableChanges;
+import meridian.client.table.TableFolder;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.proof.FeedEntry;
@@ -16,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.RocksDBException;
 
 class HoldIndexTest {
     private static final int HOLDS = 3;
@@ -27,13 +29,14 @@ class HoldIndexTest {
         for (int height = 1; height <= HOLDS; height++) add(dir, height, List.of(placed(height)));
         int found = 0;
         for (Path copy : CutManifests.of(dir, scratch)) {
-            try (var index = new HoldIndex(copy)) {
+            try (var store = new TableFolder(copy)) {
+                var index = new HoldIndex(store.open());
                 for (int height = 1; height <= HOLDS; height++) {
-                    boolean isRead = index.heightsRead(0).highestMissing(height) < height;
-                    assertEquals(isRead, index.find(0, 0, new UUID(0, height), HOLDS) != null, copy + ": " + height);
+                    boolean isRead = index.heightsRead().highestMissing(height) < height;
+                    assertEquals(isRead, index.find(0, new UUID(0, height), HOLDS) != null, copy + ": " + height);
                     if (isRead) found++;
                 }
-            } catch (RocksDBException _) {
+            } catch (UnavailableException _) {
                 // Noticed, so the index is begun anew.
             }
         }
@@ -51,22 +54,34 @@ class HoldIndexTest {
         }
         new Harms(seed, ours, List.of(dir.resolve("older"), dir.resolve("foreign")))
                 .checkEach(dir.resolve("scratch"), harmed -> {
-                    try (var index = new HoldIndex(harmed)) {
+                    try (var store = new TableFolder(harmed)) {
+                        var index = new HoldIndex(store.open());
                         for (int height = 1; height <= HOLDS; height++) {
-                            boolean isRead = index.heightsRead(0).highestMissing(height) < height;
-                            assertEquals(isRead, index.find(0, 0, new UUID(0, height), HOLDS) != null);
+                            boolean isRead = index.heightsRead().highestMissing(height) < height;
+                            assertEquals(isRead, index.find(0, new UUID(0, height), HOLDS) != null);
                         }
-                    } catch (RocksDBException _) {
+                    } catch (UnavailableException _) {
                         // Noticed, so the index is begun anew.
                     }
                 });
     }
 
-    private static void add(Path folder, int height, List<FeedEntry> entries) throws RocksDBException {
-        try (var index = new HoldIndex(folder)) {
-            Heights read = index.heightsRead(0);
-            read.add(height, height);
-            index.add(0, entries, read);
+    @Test
+    void stretchesThatOverlapOrTouchBecomeOne() {
+        var read = new Heights();
+        read.add(3, 4);
+        read.add(8, 9);
+        read.add(12, 13);
+        read.add(4, 7);
+
+        assertEquals(
+                List.of(2L, 11L, 10L), List.of(read.highestMissing(9), read.highestMissing(13), read.startOfGap(11)));
+    }
+
+    private static void add(Path folder, int height, List<FeedEntry> entries) {
+        try (var store = new TableFolder(folder)) {
+            var index = new HoldIndex(store.open());
+            store.open().write(index.add(entries, height, height, new TableChanges()));
         }
     }
 

@@ -290,11 +290,8 @@ class AutomaticBackupsTest {
             for (int batch = 2, failing = 0; ; batch++, failing += 2) {
                 var left = new AtomicInteger(failing);
                 faulty.hook = (_, _) -> failIf(left.getAndDecrement() <= 0);
-                long wholeBatches = requireNonNull(life.writer.last())
-                        .summary()
-                        .marker()
-                        .head()
-                        .sequence();
+                long wholeBatches =
+                        requireNonNull(life.writer.last()).ids().marker().head().sequence();
                 try {
                     life.backUp(batch, batch);
                 } catch (ObjectStoreException _) {

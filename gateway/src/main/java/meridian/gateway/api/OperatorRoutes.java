@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import meridian.client.GatewayStatus;
 import meridian.client.store.BackupStatus;
 import meridian.gateway.access.Scope;
+import meridian.gateway.store.InboxProgress;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
@@ -118,6 +119,11 @@ final class OperatorRoutes {
                 .put("height", backup.height())
                 .put("pending_bytes", backup.pendingBytes())
                 .put("problem", backup.problem());
+        InboxProgress inbox = tenant.inboxProgress();
+        json.putObject("inbox")
+                .put("state", inbox.stage().label())
+                .put("done", inbox.done())
+                .put("of", inbox.of());
         tenant.hosted().network().problems().forEach(json.putObject("unreachable")::put);
         return json;
     }

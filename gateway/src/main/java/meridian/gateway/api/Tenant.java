@@ -25,6 +25,7 @@ import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.store.InboxProgress;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
@@ -114,6 +115,11 @@ public final class Tenant {
         String runOut = "Messages that nobody acknowledged in seven days";
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "sent"), exchange::sentRunOut);
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "received"), exchange::receivedRunOut);
+        metrics.gauge(
+                "gateway.inbox.behind",
+                "1 while a bank that uses messages can be shown no offer here",
+                bank,
+                () -> exchange.progress().isBehind() ? 1 : 0);
         hosted.closeFirst(exchange::close);
         exchange.resume();
     }
@@ -152,6 +158,10 @@ public final class Tenant {
 
     Lag lag() {
         return lag;
+    }
+
+    InboxProgress inboxProgress() {
+        return exchange.progress();
     }
 
     Exchange exchange() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -13,7 +12,6 @@ import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
@@ -114,10 +112,8 @@ public final class Courier {
 
     /// Takes up what an earlier life has left, or has been restored since.
     public void start() {
-        Stream.of(Side.TO, Side.PAID)
-                .flatMap(side -> spool.items(side).stream())
-                .sorted(Comparator.comparingLong(Spool.Item::madeMs))
-                .forEach(this::takeUp);
+        spool.list(items -> loop.post(
+                () -> items.stream().filter(item -> item.side() != Side.FROM).forEach(this::takeUp)));
     }
 
     /// The newest file of a message says how long it lives.
@@ -277,7 +273,7 @@ public final class Courier {
         if (errand.item.side() != Side.PAID || errand.isSafe() || errand.shelving.getNow(true)) return;
         byte[] letter = errand.letter != null ? errand.letter : spool.read(errand.item);
         if (letter != null && custody.check(errand.item, letter) != null)
-            errand.shelving = reviewAfter(spool.shelve(errand.item, letter), errand);
+            errand.shelving = reviewAfter(spool.shelve(errand.item), errand);
     }
 
     /// A resend goes out at once.

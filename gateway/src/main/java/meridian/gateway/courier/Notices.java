@@ -96,7 +96,8 @@ public final class Notices {
 
     /// Takes up what an earlier life has left.
     public void start() {
-        restore(new ArrayList<>(spool.items(Spool.Side.FROM)));
+        spool.list(items -> loop.post(() -> restore(new ArrayList<>(
+                items.stream().filter(item -> item.side() == Spool.Side.FROM).toList()))));
         loop.every(LONG_PAUSE, () -> {
             for (Held each : List.copyOf(held.values())) {
                 if (custody.runsOut(each.item)) end(each);

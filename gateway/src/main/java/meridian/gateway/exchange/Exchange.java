@@ -44,8 +44,8 @@ import meridian.gateway.payer.Offers;
 import meridian.gateway.payer.Patience;
 import meridian.gateway.payer.Vouchers;
 import meridian.gateway.shard.Shards;
-import meridian.gateway.store.CreditsOnHub;
-import meridian.gateway.store.FateStore;
+import meridian.gateway.store.CreditIndex;
+import meridian.gateway.store.Credits;
 import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
@@ -85,7 +85,7 @@ public final class Exchange {
             Loop loop,
             Shards shards,
             RandomGenerator random,
-            FateStore store,
+            CreditIndex index,
             Spool spool,
             SaltKeys keys,
             Supplier<Translator> translator) {
@@ -97,14 +97,14 @@ public final class Exchange {
         offers = new Offers(gateway, loop, post);
         patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        var index = new CreditsOnHub(gateway, loop, store, spool);
+        var credits = new Credits(gateway, loop, index);
         receiving = new Receiving(gateway, loop, shards, post, tray, index, translator, unreadable, letters);
         vouchers = new Vouchers(gateway, loop, keys, offers);
         isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
-        notices = new Notices(gateway, loop, post, index.credits(), tray, spool, unreadable, letters);
+        notices = new Notices(gateway, loop, post, credits, tray, spool, unreadable, letters);
         offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
-        originals = new Originals(gateway, loop, index.credits());
+        originals = new Originals(gateway, loop, credits);
         statuses = new Statuses(gateway, loop, originals, offers, receiving);
         returns = new Returns(gateway, loop, originals, courier);
     }
@@ -119,11 +119,6 @@ public final class Exchange {
             tray.tick();
             patience.tick();
         });
-    }
-
-    /// The spool has got messages back from the backup store.
-    void takeUpRestored() {
-        loop.post(courier::start);
     }
 
     /// The last call on its loop. It completes once all is on disk.

@@ -6,8 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.client.view.FeedReader;
 import meridian.gateway.shard.Shards;
-import meridian.gateway.store.FateStore;
+import meridian.gateway.store.CreditIndex;
+import meridian.gateway.store.Seen;
+import meridian.gateway.store.StoredCredits;
+import meridian.gateway.store.StoredSpool;
 import meridian.protocol.message.PostMessage;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
@@ -28,20 +32,21 @@ public final class Lives {
 
         List<Loop> shardThreads();
 
-        /// The life closes it before the next one asks.
-        FateStore store();
+        FeedReader reader();
 
-        Exchange exchange(Gateway gateway, Loop loop, Shards shards, FateStore store);
+        StoredSpool spool();
+
+        Exchange exchange(Gateway gateway, Loop loop, Shards shards, CreditIndex credits);
 
         void failed(RuntimeException cause);
     }
 
     private final Gateway gateway;
     private final Ground ground;
-    private @Nullable Life life;
+    private volatile @Nullable Life life;
     private boolean isClosed;
     /// By the bank itself.
-    private boolean isUsed;
+    private volatile boolean isUsed;
 
     public Lives(Gateway gateway, Ground ground) {
         this.gateway = gateway;
@@ -62,6 +67,17 @@ public final class Lives {
         if (isClosed) throw new UnavailableException("the gateway has stopped");
         isUsed = true;
         return living().exchange;
+    }
+
+    /// Whether the bank itself has used messages, and no mere knock has woken them.
+    public boolean isUsed() {
+        return isUsed;
+    }
+
+    /// How far the present life has read the bank's credits.
+    public Seen seen() {
+        Life present = life;
+        return present == null || present.hasEnded ? Seen.NOTHING : present.credits.seen();
     }
 
     /// Completes once the last life has saved what it has to.
@@ -91,13 +107,13 @@ public final class Lives {
     private final class Life implements Loop {
         final Gateway view = gateway.untilRestart();
         final Loop thread = ground.thread();
-        final FateStore store = ground.store();
+        final StoredCredits credits = new StoredCredits(view, ground.reader(), ground.spool(), this::fail);
         final Shards shards = new Shards(
                 ground.shardThreads().stream().<Loop>map(OnShard::new).toList());
-        final Exchange exchange = ground.exchange(view, this, shards, store);
+        final Exchange exchange = ground.exchange(view, this, shards, credits);
         volatile boolean hasEnded;
 
-        /// A shard has failed, and the hub is yet to end the life.
+        /// A shard or the store has failed, and the hub is yet to end the life.
         volatile boolean isFailing;
 
         CompletableFuture<?> saved = CompletableFuture.allOf();
@@ -172,12 +188,17 @@ public final class Lives {
                     if (view.isOutdated()) Life.this.post(() -> {});
                     else task.run();
                 } catch (RuntimeException e) {
-                    isFailing = true;
-                    Life.this.post(() -> {
-                        throw e;
-                    });
+                    fail(e);
                 }
             }
+        }
+
+        /// From any thread.
+        private void fail(RuntimeException cause) {
+            isFailing = true;
+            post(() -> {
+                throw cause;
+            });
         }
 
         void endUnlessNeeded() {
@@ -193,9 +214,11 @@ public final class Lives {
                 if (hasEnded) return;
                 hasEnded = true;
                 awaitKnock();
-                try (store) {
+                try {
                     saved = exchange.end();
-                    if (!isUsed) store.clear();
+                } finally {
+                    credits.close(isUsed);
+                    ground.spool().forgetListeners();
                 }
             }
         }

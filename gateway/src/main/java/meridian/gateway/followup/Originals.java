@@ -20,9 +20,9 @@ import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Credits;
 import meridian.gateway.store.Fate;
-import meridian.gateway.store.FateStore;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -186,7 +186,7 @@ public record Originals(Gateway gateway, Loop loop, Credits credits) {
         Map<Integer, Long> counts = fates.stream().collect(Collectors.groupingBy(Fate::payer, Collectors.counting()));
         return fates.stream()
                 .map(fate -> Leg.of(fate, gateway.bank()))
-                .map(leg -> counts.getOrDefault(leg.payer(), 0L) < FateStore.MOST_OF_A_NAME
+                .map(leg -> counts.getOrDefault(leg.payer(), 0L) < CreditIndex.MOST_OF_A_NAME
                         ? leg
                         : leg.inDoubt(Obstacle.AMBIGUOUS_ORIGINAL));
     }

@@ -9,36 +9,48 @@ import java.util.function.Consumer;
 import meridian.gateway.iso.Gist;
 import meridian.gateway.letter.Ticket;
 import org.jspecify.annotations.Nullable;
-/// What a bank's feed and receipts have proven of the ids that were paid or offered to it. Any thread may call it.
-/// Requests are applied in the order of the calls. Every callback runs on the store's thread, in one order with the
-/// pages, and none does once the index has failed.
 
+/// A bank's credits, and the offers that it has seen end, for one life of its exchange. Any thread may call it, and no
+/// call waits. Calls take effect in their order. Answers and pages come on the store's thread, in one order, so no
+/// credit can fall between a look-up and the next page. If the store fails there is no answer, and the life ends.
 public interface CreditIndex {
+    /// Bounds what another bank can make a look-up cost.
+    int MOST_OF_A_NAME = 256;
+
     interface Follower {
-        /// Once, before any page.
+        /// It comes once, before any page. A restore or a migration may come first.
+        ///
+        /// @param fromHeight of the first page
+        /// @param mark the inbox's, or null if every credit is owed
         void begins(long fromHeight, Spool.@Nullable Mark mark);
 
-        /// After it is written, and also if it has no credits.
+        /// It is in the store by now. A page comes even if it has no credit.
         void page(CreditPage page);
 
-        /// Of one that did not seem to be accepted when it was read.
+        /// Of a credit that was missing, or did not seem to be accepted, when its page was read.
         void creditedAfterAll(Fate credit);
     }
 
-    /// Nothing is read before this.
+    /// Call it once. Nothing is read before.
     void follow(Follower follower);
 
-    /// Answers by position, also while it has not caught up.
+    /// Gives the fates of each id by its position, however far it has read.
     void fatesOf(List<UUID> ids, BiConsumer<List<List<Fate>>, Seen> then);
+
+    void find(CreditQuery query, Consumer<CreditsFound> then);
 
     /// Keeps what receipts have shown, which the feed does not.
     void remember(List<Fate> unpaid);
 
+    /// Each follows from its offer, so no restart of the ledger voids it.
     void keepGists(Map<Ticket.Ref, Gist> gists);
 
-    /// The accepted credits of one page that has been read before, or null if that must be tried later.
+    /// Its message has shown that what the feed took for a plain reference is a seal.
+    void shownToBeSealed(Fate credit);
+
+    /// Reads one page of the feed again, for its accepted credits that the index has. Null if that has failed.
     void acceptedFrom(long height, Consumer<@Nullable CreditPage> then);
 
-    /// Completes with whether it is on disk.
+    /// Completes on any thread, with whether it would now survive a power cut. It is refused before [Follower#begins].
     CompletableFuture<Boolean> putMark(Spool.Mark mark);
 }

@@ -1,13 +1,15 @@
 package meridian.gateway.store;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.client.Reasons;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.operation.Reference;
 import org.jspecify.annotations.Nullable;
-/// What the known uses of an id prove of one offer.
 
+/// What the fates of one id prove together.
 public final class Fates {
     /// The payer has used the id for something else.
     public static final Verdict ID_REUSED = Verdict.rejected("AM05", Reasons.ID_REUSED);
@@ -18,6 +20,9 @@ public final class Fates {
 
     /// By a cancel that seals nothing, and so ends every offer of its id alike.
     private static final Verdict CANCELLED = Verdict.rejected("DS02", "cancelled");
+
+    /// Of one payer under one id. An honest one makes no more.
+    private static final int MOST_OUSTED = 16;
 
     private Fates() {}
 
@@ -51,5 +56,43 @@ public final class Fates {
                 other.height(),
                 other.index(),
                 Reference.NONE);
+    }
+
+    /// The credits and the rejections of one id, which are stored apart, as one list.
+    static List<Fate> joined(List<Fate> credits, List<Fate> unpaid) {
+        if (unpaid.isEmpty()) return credits;
+        var known = new ArrayList<>(unpaid);
+        for (Fate credit : credits) {
+            // What this very operation has ended follows from the credit.
+            known.removeIf(fate -> !fate.isCredit()
+                    && fate.payer() == credit.payer()
+                    && fate.place().equals(credit.place()));
+            if (known.stream().noneMatch(fate -> fate.payer() == credit.payer() && precludes(fate, credit)))
+                known.add(credit);
+        }
+        return List.copyOf(known);
+    }
+
+    /// A payer that signs without a gateway can use an id again, and must not change what was told of it. But a hold
+    /// that has ousted an offer is still the id's first use, and its credit has no seal.
+    private static boolean precludes(Fate unpaid, Fate credit) {
+        boolean isEarlier = unpaid.height() < credit.height()
+                || (unpaid.height() == credit.height() && unpaid.index() < credit.index());
+        return isEarlier && !(credit.seal().isEmpty() && unpaid.verdict().equals(ID_REUSED));
+    }
+
+    /// The rejections of an id with one more, or null if that adds nothing to what is known.
+    static @Nullable List<Fate> with(Fate added, List<Fate> credits, List<Fate> unpaid) {
+        List<Fate> payers = joined(credits, unpaid).stream()
+                .filter(fate -> fate.payer() == added.payer())
+                .toList();
+        boolean isOusted = added.verdict().equals(ID_REUSED);
+        boolean isImplied = payers.stream()
+                .anyMatch(fate ->
+                        fate.ref().equals(added.ref()) || !fate.verdict().equals(ID_REUSED));
+        if (isImplied || (isOusted && payers.size() >= MOST_OUSTED)) return null;
+        return isOusted || payers.isEmpty()
+                ? Stream.concat(unpaid.stream(), Stream.of(added)).toList()
+                : Stream.concat(Stream.of(added), unpaid.stream()).toList();
     }
 }

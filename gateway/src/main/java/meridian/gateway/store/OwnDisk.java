@@ -74,7 +74,7 @@ public final class OwnDisk implements Spool.Disk {
         }
         try {
             // A folder that a member has left behind, or a copy of one, takes no more blocks.
-            return quorumWroteMs != NEVER && quorumWroteMs >= lastChangeMs(data, "letters.*") - LAG.toMillis();
+            return quorumWroteMs != NEVER && quorumWroteMs >= lastMessageMs() - LAG.toMillis();
         } catch (IOException _) {
             return false;
         }
@@ -118,6 +118,15 @@ public final class OwnDisk implements Spool.Disk {
             hasWarned = true;
             return Map.of();
         }
+    }
+
+    /// A message is first written to the log of the bank's store.
+    private long lastMessageMs() throws IOException {
+        long last = NEVER;
+        try (DirectoryStream<Path> stores = Files.newDirectoryStream(data, "store.*")) {
+            for (Path store : stores) last = Math.max(last, lastChangeMs(store, "*.log"));
+        }
+        return last;
     }
 
     /// When a member with this data folder last wrote a block to this disk.

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Room;
 import meridian.gateway.letter.Ticket;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Keeps the messages that need no verdict through a restart, at both gateways, until a bank's system has taken them.
 /// The ledger has at most their hashes, so nothing else could bring them back.
+///
+/// Any thread may call it. Calls take effect in their order, and are answered on another thread.
 public interface Spool {
     /// Whether a message goes to the other bank or comes from it.
     enum Side {
@@ -69,22 +72,25 @@ public interface Spool {
         }
     }
 
-    /// The oldest comes first. A failure is thrown, so that the life ends and the next one tries again.
-    List<Item> items(Side side);
+    /// Gives all messages, the oldest first, and again whenever any have been restored. It tries until it can.
+    void list(Consumer<List<Item>> then);
 
-    /// Completes on any thread, with whether it would now survive a power cut.
-    CompletableFuture<Boolean> put(Item item, byte[] letter);
+    /// Gives null if it cannot be read just now, and no bytes if it is gone.
+    void read(Item item, Consumer<byte @Nullable []> then);
 
-    /// Puts a copy in the backup store, and completes like [#put]. It is false too if that is no other disk.
-    CompletableFuture<Boolean> shelve(Item item, byte[] letter);
-
-    /// Null if it cannot be read just now, and empty if it is gone.
+    /// The same for a caller that waits for the disk.
     byte @Nullable [] read(Item item);
 
-    /// Ends a message, in the backup store too. It follows any [#put] or [#shelve] of that item. A crash may undo it.
+    /// Completes with whether it would now survive a power cut.
+    CompletableFuture<Boolean> put(Item item, byte[] letter);
+
+    /// Completes with whether a backup on another disk has what was [#put].
+    CompletableFuture<Boolean> shelve(Item item);
+
+    /// Ends a message, so that no backup brings it back. A power cut may undo it.
     void remove(Item item);
 
-    /// Gives up a file that is damaged. A copy in the backup store stays, and comes back from there.
+    /// Gives up a copy that is damaged. One in a backup stays, and comes back from there.
     void discard(Item item);
 
     /// Whether a gateway of that bank runs in this process, so that its copy may be on this same disk.
@@ -100,11 +106,4 @@ public interface Spool {
 
     /// Leaves a message that has run out to the operator, and counts it. A [#remove] does not reach it there.
     void setAside(Item item);
-
-    /// Null if there is none, and [Mark#ALL_OWED] if it is damaged. A passing failure is thrown, as by [#items].
-    @Nullable
-    Mark mark();
-
-    /// Completes like [#put].
-    CompletableFuture<Boolean> putMark(Mark mark);
 }

@@ -937,7 +937,16 @@ components:
         build: { type: string, description: The gateway's release., examples: [4.0.0] }
         rules_known: { type: integer, description: The highest version of the ledger's rules that it knows. }
         backup: { $ref: "#/components/schemas/Backup" }
+        inbox: { $ref: "#/components/schemas/InboxProgress" }
         unreachable: { type: object, additionalProperties: { type: string }, description: The reason for each node. }
+    InboxProgress:
+      type: object
+      description: Whether this gateway can be shown offers. Until it is `ready`, it leaves them to the bank's other gateways.
+      additionalProperties: true
+      properties:
+        state: { type: string, enum: [unused, opening, migrating, restoring, reading, ready] }
+        done: { type: integer, format: int64, description: "Rows while it is `migrating`, bytes while `restoring`, and the feed's height while `reading`." }
+        of: { type: integer, format: int64, description: How many of those there are. }
     Backup:
       type: object
       description: Its newest whole automatic backup.

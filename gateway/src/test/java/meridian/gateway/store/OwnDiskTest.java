@@ -62,7 +62,7 @@ class OwnDiskTest {
     void norOneThatIsLeftBehindWithItsSettings() throws IOException {
         Path blocks = Files.createDirectory(blocksOf("c", LEDGER));
         Path segment = Files.createFile(blocks.resolve("1.seg"));
-        Path letters = Files.createDirectories(sandbox.resolve("gateway/data/B01/letters.1-B01"));
+        Path letters = logOfMessages();
         FileTime first = Files.getLastModifiedTime(sandbox.resolve("a/data/blocks"));
         Files.setLastModifiedTime(letters, first);
         var earlier = FileTime.from(first.toInstant().minusSeconds(60));
@@ -79,7 +79,7 @@ class OwnDiskTest {
         OwnDisk disk = diskOf("gateway");
         assertTrue(disk.holdsLedger());
 
-        Path letters = Files.createDirectories(sandbox.resolve("gateway/data/B01/letters.1-B01"));
+        Path letters = logOfMessages();
         Files.setLastModifiedTime(letters, FileTime.from(moved.toInstant().plusSeconds(60)));
         assertFalse(disk.holdsLedger());
     }
@@ -135,5 +135,10 @@ class OwnDiskTest {
     private OwnDisk diskOf(String process) throws IOException {
         Path data = Files.createDirectories(sandbox.resolve(process + "/data/B01"));
         return new OwnDisk(data, sandbox.resolve("banks/B01/payment.key"), LEDGER, () -> MEMBERS);
+    }
+
+    private Path logOfMessages() throws IOException {
+        return Files.createFile(Files.createDirectories(sandbox.resolve("gateway/data/B01/store.1-B01"))
+                .resolve("1.log"));
     }
 }

@@ -21,6 +21,7 @@ import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
+import meridian.client.view.FeedReader;
 import meridian.gateway.exchange.Exchange;
 import meridian.gateway.exchange.Lives;
 import meridian.gateway.inbox.Delivery;
@@ -47,8 +48,9 @@ import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Reach;
 import meridian.gateway.letter.Ticket;
 import meridian.gateway.shard.Shards;
+import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Fate;
-import meridian.gateway.store.FateStore;
+import meridian.gateway.store.StoredSpool;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.PublicKey;
@@ -79,6 +81,8 @@ public final class BankSystems {
         final List<Loop> shardThreads;
         final SaltKeys keys;
         final SimSpool spool;
+        final FeedReader reader;
+        final StoredSpool letters;
         final Lives exchanges;
         final FinalAnswers finals = new FinalAnswers();
 
@@ -88,7 +92,9 @@ public final class BankSystems {
             shardThreads = List.of(gateway.loop("shard-0"), gateway.loop("shard-1"), gateway.loop("shard-2"));
             keys = new SaltKeys(List.of(ownSecrets.getOrDefault(gateway.name(), Hash.ZERO)));
             spool = gateway.spool();
-            spool.fates.newProcess();
+            Loop storeLoop = gateway.loop("store");
+            letters = spool.newProcess(storeLoop);
+            reader = new FeedReader(core, storeLoop, () -> spool.tables);
             exchanges = new Lives(core, this);
             exchanges.awaitKnock();
         }
@@ -98,8 +104,8 @@ public final class BankSystems {
         }
 
         @Override
-        public Exchange exchange(Gateway view, Loop share, Shards shards, FateStore store) {
-            return new Exchange(view, share, shards, dice.fork(), store, spool, keys, () -> translator(core, loop));
+        public Exchange exchange(Gateway view, Loop share, Shards shards, CreditIndex credits) {
+            return new Exchange(view, share, shards, dice.fork(), credits, letters, keys, () -> translator(core, loop));
         }
 
         @Override
@@ -113,13 +119,18 @@ public final class BankSystems {
         }
 
         @Override
-        public FateStore store() {
-            return spool.fates;
+        public FeedReader reader() {
+            return reader;
+        }
+
+        @Override
+        public StoredSpool spool() {
+            return letters;
         }
 
         @Override
         public void failed(RuntimeException cause) {
-            if (!spool.fates.isFailing || !(cause instanceof UnavailableException)) throw cause;
+            if (!spool.tables.failsViews || !(cause instanceof UnavailableException)) throw cause;
         }
 
         Settler settler() {

@@ -1,56 +1,110 @@
 package meridian.testkit.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import meridian.client.table.Table;
+import meridian.client.table.TableChanges;
 import meridian.gateway.letter.Note;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.CreditRows;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.Fates;
+import meridian.gateway.store.KeptRows;
 import meridian.gateway.store.Spool;
-import org.jspecify.annotations.Nullable;
+import meridian.gateway.store.Spool.Item;
+import meridian.gateway.store.StoreUpkeep;
+import meridian.gateway.store.StoredSpool;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.port.Loop;
+import meridian.protocol.wire.Writer;
 
-/// It outlives a process, and ends with its disk.
-public final class SimSpool implements Spool {
-    /// It lies on the same disk.
-    final SimFates fates = new SimFates();
+/// The disk under a gateway's messages. It outlives a process. Its backup store is on the same disk, and so of no use.
+public final class SimSpool implements StoreUpkeep {
+    private static final long OWNER = 0;
 
-    private final Map<Item, byte[]> letters = new LinkedHashMap<>();
-    private boolean isFailing;
+    final SimTables tables = new SimTables();
+    private final KeptRows kept = new KeptRows(tables, OWNER);
+    private int processes;
     private int runOut;
     private int neighbour = -1;
     private long disk = Note.UNNAMED_DISK;
-    private @Nullable Mark mark;
+
+    /// Every other process finds only the messages and the mark, since all else may be lost with any.
+    StoredSpool newProcess(Loop storeLoop) {
+        if (processes++ % 2 == 0) tables.lose(table -> !table.equals(Table.KEPT));
+        return new StoredSpool(storeLoop, () -> tables, OWNER, this);
+    }
 
     /// Meanwhile it can neither write nor read a message.
     public void setFailing(boolean fails) {
-        isFailing = fails;
+        tables.failsKept = fails;
     }
 
     /// Damages every message that has this text.
     public void replace(String text, String damaged) {
-        letters.replaceAll((_, sound) ->
-                new String(sound, ISO_8859_1).replace(text, damaged).getBytes(ISO_8859_1));
+        for (Item item : all()) {
+            String sound = new String(read(item), ISO_8859_1);
+            put(item, sound.replace(text, damaged).getBytes(ISO_8859_1));
+        }
     }
 
     /// Meanwhile the index of credits cannot be written, as on a full disk.
     public void setIndexFailing(boolean fails) {
-        fates.isFailing = fails;
+        tables.failsViews = fails;
     }
 
-    /// See [SimFates#forgetCreditsOf].
+    /// Leaves the store as the migration does of an index in which release 5.0.0 has kept the rejection of another
+    /// offer in the place of this id's credit. The next process finds it so.
     public void forgetCreditsOf(UUID id) {
-        fates.forgetCreditsOf(id);
+        var rows = new CreditRows(tables);
+        Fate paid = rows.fatesOf(List.of(id)).getFirst().getFirst();
+        var changes = new TableChanges()
+                .delete(Table.CREDITS, Ticket.writeId(new Writer(), id).toBytes());
+        tables.write(CreditRows.doubt(paid.height(), true, changes));
+        rows.remember(List.of(new Fate(
+                paid.payer(),
+                id,
+                new Ticket.Ref(1, 1),
+                1,
+                Fates.ID_REUSED,
+                null,
+                0,
+                true,
+                paid.height(),
+                paid.index(),
+                Reference.NONE)));
+        processes = 1;
     }
 
     /// How often the index of credits has been asked for an id.
     public long lookUps() {
-        return fates.lookUps;
+        return tables.creditLookUps;
     }
 
     public int size() {
-        return letters.size();
+        return all().size();
+    }
+
+    public List<Item> items(Spool.Side side) {
+        return all().stream().filter(item -> item.side() == side).toList();
+    }
+
+    public byte[] read(Item item) {
+        return requireNonNull(kept.letterOf(item));
+    }
+
+    /// Behind the back of its gateway.
+    public void put(Item item, byte[] letter) {
+        kept.put(item, letter);
+    }
+
+    /// Likewise.
+    public void remove(Item item) {
+        kept.discard(item);
     }
 
     public int runOut() {
@@ -61,18 +115,13 @@ public final class SimSpool implements Spool {
         disk = named;
     }
 
-    @Override
-    public long disk() {
-        return disk;
-    }
-
-    @Override
-    public boolean mayBeOn(long named) {
-        return named != Note.UNNAMED_DISK && named == disk;
-    }
-
     public void shareWith(int bank) {
         neighbour = bank;
+    }
+
+    @Override
+    public long name() {
+        return disk;
     }
 
     @Override
@@ -81,50 +130,39 @@ public final class SimSpool implements Spool {
     }
 
     @Override
-    public void setAside(Item item) {
+    public void setAside(Item item, byte[] letter) {
         runOut++;
     }
 
     @Override
-    public @Nullable Mark mark() {
-        return mark;
+    public CompletableFuture<?> prepareCredits() {
+        return CompletableFuture.allOf();
     }
 
     @Override
-    public CompletableFuture<Boolean> putMark(Mark next) {
-        if (!isFailing) mark = next;
-        return CompletableFuture.completedFuture(!isFailing);
+    public boolean hasRestoredCredits() {
+        return false;
     }
 
     @Override
-    public List<Item> items(Side side) {
-        return letters.keySet().stream().filter(item -> item.side() == side).toList();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> put(Item item, byte[] letter) {
-        if (!isFailing) letters.put(item, letter);
-        return CompletableFuture.completedFuture(!isFailing);
-    }
-
-    /// As with a backup store on the same disk.
-    @Override
-    public CompletableFuture<Boolean> shelve(Item item, byte[] letter) {
+    public CompletableFuture<Boolean> backUpLetters() {
         return CompletableFuture.completedFuture(false);
     }
 
     @Override
-    public byte @Nullable [] read(Item item) {
-        return isFailing ? null : letters.getOrDefault(item, new byte[0]);
-    }
+    public void keptChanged() {}
 
     @Override
-    public void remove(Item item) {
-        letters.remove(item);
-    }
+    public void letterEnded() {}
 
     @Override
-    public void discard(Item item) {
-        remove(item);
+    public void letterLost() {}
+
+    private List<Item> all() {
+        boolean fails = tables.failsKept;
+        tables.failsKept = false;
+        List<Item> items = kept.items();
+        tables.failsKept = fails;
+        return items;
     }
 }

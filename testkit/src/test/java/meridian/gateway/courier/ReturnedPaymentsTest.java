@@ -71,13 +71,13 @@ class ReturnedPaymentsTest {
 
     /// As if the letter had come so.
     private void restate(UUID original) {
-        Spool spool = payer.spool();
+        var spool = payer.spool();
         Spool.Item item = spool.items(Spool.Side.FROM).getFirst();
-        var sent = (Note.Notice) Reader.decode(requireNonNull(spool.read(item)), Note.VARIANTS::read);
+        var sent = (Note.Notice) Reader.decode(spool.read(item), Note.VARIANTS::read);
         Note.Paid paid = requireNonNull(sent.paid());
         var changed = new Note.Notice(new Note.Paid(paid.id(), paid.keyId(), paid.salt(), original), sent.xml());
         spool.remove(item);
-        var _ = spool.put(
+        spool.put(
                 new Spool.Item(item.side(), PAYEE, changed.ref(PAYEE), item.madeMs(), item.bytes()),
                 Note.encode(changed));
     }

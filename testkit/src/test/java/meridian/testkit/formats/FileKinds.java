@@ -47,9 +47,10 @@ public final class FileKinds {
     /// own affair.
     private static String kindOf(String path) {
         return path.replaceFirst("^node/", "cluster/NODE/data/")
+                .replaceFirst("(/store\\.1-[^/]*|/backing-up-[a-z]+)/.*", "$1/*")
                 .replaceAll("(core|standby|watcher)-[0-9]+", "NODE")
                 .replaceAll("(/index|/(days|credits)\\.[^/]+|/manifests|/backing-up)/.*", "$1/*")
-                .replaceAll("[0-9a-f]{16,}|(?<!format-|credits\\.|letters\\.|days\\.|day-ends\\.)[0-9]+", "#")
+                .replaceAll("[0-9a-f]{16,}|(?<!format-|store\\.|credits\\.|letters\\.|days\\.|day-ends\\.)[0-9]+", "#")
                 .replaceAll("#(-#)+", "#");
     }
 

@@ -19,6 +19,7 @@ import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.Fate;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.wire.Writer;
+import meridian.transport.process.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,7 +55,10 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
                     height,
                     credit.path("index").asInt(),
                     Reference.NONE);
-            try (var index = RocksDB.open(only("B02", "credits.*").toString())) {
+            Path store = only("B02", "store.*");
+            if (round == 0) DurableFiles.deleteTree(store);
+            String former = store.getFileName().toString().replace("store.1", "credits.2");
+            try (var index = RocksDB.open(store.resolveSibling(former).toString())) {
                 byte[] key = ByteBuffer.allocate(16)
                         .putLong(id.getMostSignificantBits())
                         .putLong(id.getLeastSignificantBits())
@@ -80,9 +84,10 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", offerAndJudge(sent.replace("B03", "B01"), id, verdict(id, "ACCP", "")));
         var _ = next("B02", "pacs.002", id);
         ledger.stop(GATEWAY);
-        for (Path mark : all("B02", "*inbox-mark*")) {
-            if (isDeleted) Files.delete(mark);
-            else zero(mark);
+        DurableFiles.deleteTree(directory.resolveSibling("gateway-backups/kept"));
+        for (Path file : filesIn(only("B02", "store.*"), "*.{log,sst}")) {
+            if (isDeleted) Files.delete(file);
+            else zero(file);
         }
         ledger.start(GATEWAY);
 
@@ -95,7 +100,7 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
         assertEquals("ACSC", send("B03", pacs009(id, "B03-3")));
         ledger.stop(GATEWAY);
         for (String bank : List.of("B02", "B03")) {
-            for (Path letter : filesIn(only(bank, "letters.*"), "*")) zero(letter);
+            for (Path letter : filesIn(only(bank, "store.*"), "*.{log,sst}")) zero(letter);
         }
         ledger.start(GATEWAY);
 
@@ -108,7 +113,7 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
         ledger.awaitServing(GATEWAY);
         assertEquals(404, ledger.asBank("B01", lookup, null).status());
         ledger.stop(GATEWAY);
-        Path index = only("B01", "holds.*");
+        Path index = only("B01", "store.*");
         String identity = Files.readString(index.resolve("IDENTITY"));
         try (var _ = obstructed(index)) {
             ledger.start(GATEWAY);
@@ -125,9 +130,9 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
         String report = "/v1/days/1/positions";
         ledger.awaitServing(GATEWAY);
         int status = ledger.asBank("B01", report, null).status();
-        SmallLedger.await("the index of days", () -> !all("B01", "days.*").isEmpty());
+        SmallLedger.await("the index of days", () -> !all("B01", "store.*").isEmpty());
         ledger.stop(GATEWAY);
-        Path index = only("B01", "days.*");
+        Path index = only("B01", "store.*");
         String identity = Files.readString(index.resolve("IDENTITY"));
         try (var _ = obstructed(index)) {
             ledger.start(GATEWAY);

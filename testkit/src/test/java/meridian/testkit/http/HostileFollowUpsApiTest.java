@@ -12,7 +12,7 @@ import java.time.Instant;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.gateway.store.FateStore;
+import meridian.gateway.store.CreditIndex;
 import org.junit.jupiter.api.Test;
 
 /// No number of resends or of namesakes harms another bank.
@@ -52,7 +52,7 @@ class HostileFollowUpsApiTest extends FollowUpsOverHttp {
                 .replace("<Dbtr/>", agent("InstgAgt", bank) + "<Dbtr/>")
                 .replace("pacs.008", "pacs.009")
                 .replace("FIToFICstmrCdtTrf", "FICdtTrf");
-        String crowd = IntStream.rangeClosed(1, FateStore.MOST_OF_A_NAME)
+        String crowd = IntStream.rangeClosed(1, CreditIndex.MOST_OF_A_NAME)
                 .mapToObj(cents -> namesake.replaceFirst("<UETR>[^<]*", "<UETR>" + randomUUID())
                         .replace(">0.01<", ">" + BigDecimal.valueOf(cents, 2) + "<"))
                 .collect(Collectors.joining());

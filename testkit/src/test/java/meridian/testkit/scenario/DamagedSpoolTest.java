@@ -33,7 +33,7 @@ class DamagedSpoolTest {
         SimSpool spool = payer.spool();
         Spool.Item sound = spool.items(Spool.Side.TO).getFirst();
         var damaged = new Spool.Item(sound.side(), sound.bank(), sound.ref(), sound.madeMs() + laterMs, sound.bytes());
-        var _ = spool.put(damaged, new byte[sound.bytes()]);
+        spool.put(damaged, new byte[sound.bytes()]);
         banks.restart(payer);
         banks.restart(payee);
 

@@ -1,0 +1,241 @@
+package meridian.client.table;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import meridian.client.UnavailableException;
+import meridian.client.store.Chores;
+import meridian.client.store.DiskFaults;
+import meridian.client.store.RocksOwner;
+import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/// A bank's store in a folder, and its one rule for faults. After a passing error it keeps every file, and opens again
+/// at its next use. After damage it begins anew, with every logged row that can still be read. It has no file until its
+/// first use. Any thread may call it, and may have to wait for the disk.
+public final class TableFolder implements Tables.Source, AutoCloseable {
+    private static final System.Logger LOG = System.getLogger(TableFolder.class.getName());
+    private static final Duration FIRST_SALVAGE_PAUSE = Duration.ofSeconds(1);
+
+    /// A bad sector can hold up each read for seconds.
+    private static final Duration LONGEST_SALVAGE_PAUSE = Duration.ofMinutes(30);
+
+    private final Path folder;
+    private final Salvage salvage;
+    private final Chores salvaging = new Chores();
+    private volatile @Nullable OpenTables present;
+    private volatile CompletableFuture<?> salvaged = CompletableFuture.allOf();
+    private volatile boolean isClosed;
+
+    /// @param folder whose name says whose it is
+    public TableFolder(Path folder) {
+        this.folder = folder;
+        salvage = new Salvage(folder);
+    }
+
+    public Path path() {
+        return folder;
+    }
+
+    /// False only if it has never been used here.
+    public boolean mayExist() {
+        return !Files.notExists(folder);
+    }
+
+    @Override
+    public Tables open() {
+        return opening();
+    }
+
+    /// Completes once the parties in the files that it has given up have been tried.
+    public CompletableFuture<?> salvaged() {
+        return salvaged.copy();
+    }
+
+    /// Links its files, as of now, into a folder that must not exist.
+    public void copyTo(Tables opening, Path copy) {
+        ((OpenTables) opening).copyTo(copy);
+    }
+
+    /// Ends an opening whose files have been found to be damaged.
+    public void condemn(Tables opening, String why) {
+        ((OpenTables) opening).fail(new RocksDBException(why));
+    }
+
+    /// Takes the views and parties of a copy, and keeps its own logged rows. The copy's messages and mark may be
+    /// another gateway's, so they are left out. It ends the present opening.
+    public void replaceBy(Path copy) throws IOException {
+        try (var restored = new OpenTables(copy)) {
+            restored.purge(Table.KEPT);
+        } catch (RocksDBException | UnavailableException e) {
+            throw new IOException("cannot open " + copy + ": " + e.getMessage(), e);
+        }
+        synchronized (this) {
+            requireNotClosed();
+            closeOpening();
+            giveUpFiles();
+            var files = new ArrayList<>(Salvage.filesIn(copy, "*"));
+            // With no such file there is no database.
+            files.sort(Comparator.comparing(file -> file.endsWith("CURRENT")));
+            for (Path file : files) {
+                Path place = folder.resolve(file.getFileName());
+                if (file.endsWith("CURRENT")) DurableFiles.sync(folder);
+                if (!file.toFile().renameTo(place.toFile())) DurableFiles.copy(file, place);
+            }
+            DurableFiles.sync(folder);
+        }
+    }
+
+    /// Moves the files of release 5.0.0's index of credits to where their parties are [salvaged][#salvaged].
+    public synchronized void takePartiesOf(Path formerIndex) throws IOException {
+        OpenTables tables = opening();
+        salvage.takeOver(formerIndex);
+        salvageSoon(tables);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        synchronized (this) {
+            closeOpening();
+        }
+    }
+
+    static UnavailableException unavailable(Exception cause) {
+        return new UnavailableException("the gateway's store has failed: " + cause.getMessage());
+    }
+
+    private OpenTables opening() {
+        OpenTables tables = present;
+        return tables != null && tables.failure() == null ? tables : reopen();
+    }
+
+    private synchronized OpenTables reopen() {
+        requireNotClosed();
+        try {
+            OpenTables last = present;
+            if (last != null) {
+                RocksDBException failure = last.failure();
+                if (failure == null) return last;
+                last.close();
+                if (DiskFaults.isDamage(failure)) beginAnew(failure);
+                else LOG.log(Level.WARNING, folder + " has failed, and is opened again: " + failure.getMessage());
+                present = null;
+            }
+            OpenTables tables = openOrBeginAnew();
+            takeUp(tables);
+            return tables;
+        } catch (RocksDBException | IOException e) {
+            throw unavailable(e);
+        }
+    }
+
+    private OpenTables openOrBeginAnew() throws IOException, RocksDBException {
+        if (Files.notExists(folder)) SecretFiles.createFolder(folder);
+        salvage.holdFiles();
+        try {
+            return openOwn();
+        } catch (RocksDBException e) {
+            if (!DiskFaults.isDamage(e)) throw e;
+            beginAnew(e);
+            return openOwn();
+        }
+    }
+
+    private OpenTables openOwn() throws RocksDBException {
+        var tables = new OpenTables(folder);
+        try {
+            return tables.use(db -> {
+                RocksOwner.require(db, folder);
+                return tables;
+            });
+        } catch (UnavailableException e) {
+            tables.close();
+            RocksDBException cause = tables.failure();
+            if (cause == null) throw e;
+            throw cause;
+        }
+    }
+
+    /// Nobody may use it before it has the messages and the mark.
+    private void takeUp(OpenTables tables) throws IOException, RocksDBException {
+        try {
+            salvage.releaseFilesInUse();
+            synchronized (salvage) {
+                var _ = salvage.bringInto(tables, salvage.waiting(), false);
+            }
+        } catch (IOException | RocksDBException | RuntimeException e) {
+            tables.close();
+            RocksDBException cause = tables.failure();
+            if (cause != null && DiskFaults.isDamage(cause)) beginAnew(cause);
+            throw e;
+        }
+        present = tables;
+        salvageSoon(tables);
+    }
+
+    private void salvageSoon(OpenTables tables) {
+        salvaged = CompletableFuture.runAsync(() -> salvageRest(tables, FIRST_SALVAGE_PAUSE), salvaging);
+    }
+
+    private void salvageRest(OpenTables tables, Duration pause) {
+        try {
+            List<Path> files;
+            synchronized (this) {
+                if (!tables.equals(present)) return;
+                salvage.deleteIfEmpty();
+                files = salvage.waiting();
+            }
+            if (files.isEmpty()) return;
+            List<Path> unread;
+            synchronized (salvage) {
+                unread = salvage.bringInto(tables, files, true);
+            }
+            if (unread.isEmpty()) {
+                salvageRest(tables, pause);
+                return;
+            }
+            LOG.log(Level.ERROR, "messages or parties of offers may be missing until these can be read: " + unread);
+        } catch (UnavailableException _) {
+            // The next opening goes on.
+            return;
+        } catch (IOException | RocksDBException e) {
+            LOG.log(Level.WARNING, "cannot yet take over what waits in " + folder + ": " + e);
+        }
+        Duration next = pause.compareTo(LONGEST_SALVAGE_PAUSE) < 0 ? pause.multipliedBy(2) : pause;
+        var _ = salvaging.after(pause.toMillis(), () -> salvageRest(tables, next));
+    }
+
+    private void beginAnew(RocksDBException damage) throws IOException {
+        LOG.log(Level.ERROR, folder + " is damaged, and is begun anew with what is sound: " + damage.getMessage());
+        giveUpFiles();
+    }
+
+    /// The folder stays, since it may be a link or a mount point.
+    private void giveUpFiles() throws IOException {
+        if (Files.notExists(folder)) SecretFiles.createFolder(folder);
+        DurableFiles.delete(folder.resolve("CURRENT"));
+        salvage.setAside();
+        for (Path file : Salvage.filesIn(folder, "*")) {
+            if (!file.endsWith(Salvage.FOLDER) && !file.endsWith("lost+found")) DurableFiles.deleteTree(file);
+        }
+    }
+
+    private void closeOpening() {
+        OpenTables last = present;
+        present = null;
+        if (last != null) last.close();
+    }
+
+    private void requireNotClosed() {
+        if (isClosed) throw new UnavailableException("the gateway has stopped");
+    }
+}

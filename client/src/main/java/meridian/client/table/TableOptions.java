@@ -1,0 +1,115 @@
+package meridian.client.table;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import meridian.client.store.RocksResources;
+import meridian.client.store.RocksTables;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
+
+/// RocksDB's settings and cache, which all the stores of a process share for as long as it runs.
+final class TableOptions {
+    static {
+        RocksResources.requireLibrary();
+    }
+
+    /// For all tables of one bank.
+    private static final long WRITE_BUFFER_BYTES = 16 << 20;
+
+    private static final Cache CACHE = new LRUCache(96 << 20, 4, false, 0.8);
+    private static final BloomFilter FILTER = new BloomFilter(10);
+    private static final CompressionOptions QUICKEST = new CompressionOptions().setLevel(1);
+
+    /// Random keys make every file overlap every other, so merging runs of like size rewrites, and backs up, far less
+    /// than levels do.
+    private static final CompactionOptionsUniversal RUNS = new CompactionOptionsUniversal()
+            .setSizeRatio(20)
+            .setMinMergeWidth(4)
+            .setMaxSizeAmplificationPercent(Integer.MAX_VALUE);
+
+    static final DBOptions DATABASE = new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            // The views have no log, so a crash must lose only their last writes, whole.
+            .setAtomicFlush(true)
+            .setDbWriteBufferSize(WRITE_BUFFER_BYTES)
+            .setMaxTotalWalSize(4 * WRITE_BUFFER_BYTES)
+            // No logged row depends on another.
+            .setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords)
+            .setAllowConcurrentMemtableWrite(false)
+            .setMaxBackgroundJobs(4)
+            // Without this, one large sync at the end of a file would stall others on the same disk.
+            .setBytesPerSync(1 << 20)
+            // Each backup copies the list of files whole.
+            .setMaxManifestFileSize(1 << 20)
+            .setAllowFAllocate(false)
+            .setMaxFileOpeningThreads(1)
+            .setStatsDumpPeriodSec(0)
+            .setStatsPersistPeriodSec(0)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setKeepLogFileNum(2);
+
+    static final WriteOptions LOGGED = new WriteOptions();
+    static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
+
+    private static final ColumnFamilyOptions REWRITTEN =
+            common().setTableFormatConfig(RocksTables.within(CACHE, FILTER));
+
+    /// Nearly every id that is looked up is new.
+    private static final ColumnFamilyOptions BY_ID = growing()
+            .setTableFormatConfig(RocksTables.within(CACHE, FILTER))
+            .setMemtablePrefixBloomSizeRatio(0.01)
+            .setMemtableWholeKeyFiltering(true);
+
+    private static final ColumnFamilyOptions SELDOM_READ =
+            growing().setTableFormatConfig(RocksTables.within(CACHE).setBlockSize(16 << 10));
+
+    private static final ColumnFamilyOptions OF_A_DAY = growing()
+            .setTableFormatConfig(RocksTables.within(CACHE))
+            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setLevel0FileNumCompactionTrigger(16);
+
+    private TableOptions() {}
+
+    static ColumnFamilyDescriptor familyOf(Table table) {
+        return new ColumnFamilyDescriptor(table.name().getBytes(US_ASCII), of(table));
+    }
+
+    private static ColumnFamilyOptions of(Table table) {
+        if (table.equals(Table.CREDITS)) return BY_ID;
+        if (table.equals(Table.NAMES) || table.equals(Table.PARTIES)) return SELDOM_READ;
+        return table.day().isPresent() ? OF_A_DAY : REWRITTEN;
+    }
+
+    private static ColumnFamilyOptions common() {
+        return new ColumnFamilyOptions()
+                .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                .setMaxWriteBufferNumber(4)
+                .setArenaBlockSize(32 << 10)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setLevel0SlowdownWritesTrigger(60)
+                .setLevel0StopWritesTrigger(90);
+    }
+
+    private static ColumnFamilyOptions growing() {
+        return common().setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(RUNS)
+                .setLevel0FileNumCompactionTrigger(8)
+                .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setCompressionOptions(QUICKEST)
+                // RocksDB would rewrite every file each month.
+                .setTtl(0)
+                .setPeriodicCompactionSeconds(0);
+    }
+}

@@ -1,0 +1,100 @@
+package meridian.gateway.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Ticket;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.wire.Reader;
+import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
+
+/// The bytes of [CreditRows]. A row leaves out whatever its key or its other fields give.
+final class CreditCoding {
+    private static final int SEALED = 1;
+    private static final int LONG_REF = 2;
+
+    /// It is shorter than an id, as in release 5.0.0.
+    private static final int GIST_KEY_BYTES = 15;
+
+    private static final Ticket.Ref NO_REF = new Ticket.Ref(0, 0);
+
+    private CreditCoding() {}
+
+    static byte[] keyOf(UUID id) {
+        return Ticket.writeId(new Writer(2 * Long.BYTES), id).toBytes();
+    }
+
+    static byte[] keyOf(Ticket.Ref offer) {
+        return Arrays.copyOf(offer.encoded(), GIST_KEY_BYTES);
+    }
+
+    static byte[] ofCredits(List<Fate> credits) {
+        var out = new Writer(96);
+        for (Fate credit : credits) {
+            Varints.write(out, credit.payer(), credit.height(), credit.index());
+            writeMovement(out, credit);
+            out.put(credit.seal());
+        }
+        return out.toBytes();
+    }
+
+    static List<Fate> creditsIn(UUID id, byte @Nullable [] row) {
+        if (row == null) return List.of();
+        var credits = new ArrayList<Fate>(1);
+        for (var in = new Reader(row); in.remaining() > 0; )
+            credits.add(readMovement(in, id, (int) Varints.read(in), Varints.read(in), (int) Varints.read(in), true));
+        return credits;
+    }
+
+    static byte[] ofUnpaid(List<Fate> unpaid) {
+        return new Writer().list(unpaid).toBytes();
+    }
+
+    static List<Fate> unpaidIn(byte @Nullable [] row) {
+        return row == null ? List.of() : Reader.decode(row, in -> in.list(in.remaining(), Fate::read));
+    }
+
+    static byte[] prefixOfName(long name) {
+        return new Writer(Long.BYTES).i64(name).toBytes();
+    }
+
+    /// The payments of a name are in the order of their payers, and each payer's in that of the ledger.
+    static byte[] keyOfName(long name, int payer, long height, int index) {
+        return new Writer(24).i64(name).u32(payer).u64(height).u32(index).toBytes();
+    }
+
+    static byte[] ofNamed(Fate paid) {
+        Writer out = Ticket.writeId(new Writer(48), paid.id());
+        writeMovement(out, paid);
+        return out.toBytes();
+    }
+
+    static Fate namedIn(byte[] key, byte[] row) {
+        var place = new Reader(key);
+        place.skip(Long.BYTES);
+        return Reader.decode(
+                row, in -> readMovement(in, Ticket.readId(in), place.u32(), place.u64(), place.u32(), false));
+    }
+
+    private static void writeMovement(Writer out, Fate paid) {
+        AccountId to = requireNonNull(paid.account());
+        out.u8((paid.isSealed() ? SEALED : 0) | (paid.ref().isLong() ? LONG_REF : 0));
+        Varints.write(out, paid.amount(), to.bank(), to.number(), paid.debited());
+    }
+
+    private static Fate readMovement(Reader in, UUID id, int payer, long height, int index, boolean hasSeal) {
+        int flags = in.u8();
+        long amount = Varints.read(in);
+        var to = new AccountId((int) Varints.read(in), Varints.read(in));
+        long debited = Varints.read(in);
+        Reference seal = hasSeal ? Reference.read(in) : Reference.NONE;
+        Ticket.Ref ref = hasSeal ? Ticket.Ref.of(payer, id, seal, amount, (flags & LONG_REF) != 0) : NO_REF;
+        return new Fate(payer, id, ref, amount, Verdict.PAID, to, debited, (flags & SEALED) != 0, height, index, seal);
+    }
+}

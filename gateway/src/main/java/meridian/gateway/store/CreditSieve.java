@@ -1,0 +1,63 @@
+package meridian.gateway.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import meridian.client.core.Gateway;
+import meridian.client.table.TableChanges;
+import meridian.client.view.FeedReader;
+import meridian.gateway.iso.EarlierPayments;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.store.CreditPage.Credit;
+import meridian.protocol.proof.FeedEntry;
+
+/// Turns entries of the feed into [CreditRows].
+final class CreditSieve {
+    /// Adds the rows of some entries, and gives their credits that are the first use of their payer's id.
+    @FunctionalInterface
+    interface Sifted {
+        List<Credit> addTo(CreditRows rows, TableChanges changes);
+    }
+
+    private final Gateway gateway;
+    private final SealCheck seals;
+
+    CreditSieve(Gateway gateway) {
+        this.gateway = gateway;
+        seals = new SealCheck(gateway);
+    }
+
+    /// It may have to ask the ledger which references are seals, and then fails as a [Gateway]'s read does.
+    CompletableFuture<Sifted> sift(List<FeedEntry> entries) {
+        return seals.of(entries, FeedReader.PAGE_TIMEOUT)
+                .thenApply(isSealed -> (rows, changes) -> add(entries, isSealed, rows, changes));
+    }
+
+    private List<Credit> add(
+            List<FeedEntry> entries, Predicate<FeedEntry> isSealed, CreditRows rows, TableChanges changes) {
+        var credits = new ArrayList<Fate>();
+        for (FeedEntry entry : entries) {
+            boolean hasSeal = isSealed.test(entry);
+            OptionalLong name = hasSeal ? Seal.shortNameIn(entry.reference()) : OptionalLong.empty();
+            List<UUID> earlierKeys = EarlierPayments.keysOf(entry, gateway.genesis());
+            boolean isCredit = entry.payee()
+                    && (entry.event() == FeedEntry.Event.TRANSFER || entry.event() == FeedEntry.Event.HOLD_POSTED);
+            if (!isCredit && name.isEmpty() && earlierKeys.isEmpty()) continue;
+
+            Fate paid = Fate.ofCredit(entry, hasSeal, !seals.mayBeShortSeal(entry));
+            name.ifPresent(first -> CreditRows.addName(first, paid, changes));
+            for (UUID key : earlierKeys) CreditRows.addName(Seal.shortName(key), paid, changes);
+            if (isCredit) credits.add(paid);
+        }
+        boolean[] isFirst = rows.add(credits, changes);
+        var firsts = new ArrayList<Credit>(credits.size());
+        for (int i = 0; i < credits.size(); i++) {
+            Fate credit = credits.get(i);
+            if (isFirst[i]) firsts.add(new Credit(credit, credit.isSealed() && Seal.isAccepted(credit.seal())));
+        }
+        return firsts;
+    }
+}

@@ -1,0 +1,129 @@
+package meridian.gateway.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import meridian.client.post.Letter;
+import meridian.client.store.DiskFaults;
+import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.Spool.Item;
+import meridian.gateway.store.Spool.Side;
+import meridian.protocol.crypto.Hash;
+import meridian.protocol.port.ObjectStore;
+import meridian.protocol.port.ObjectStoreException;
+import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
+
+/// The messages that earlier releases kept, each in a file or in an object of the backup store. One that has run out is
+/// still left as such a file, so that the operator can give it back. Every call may block.
+///
+/// @param folder of the files
+/// @param shelf the folder of the objects
+record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys) {
+    private static final System.Logger LOG = System.getLogger(FormerLetters.class.getName());
+    private static final Pattern NAME =
+            Pattern.compile("(TO|PAID|FROM)-([0-9]{1,5})-([0-9]{1,18})-MRD([0-9a-f]{16})([0-9a-f]{16})(\\.ended)?");
+    private static final int TAG_BYTES = 16;
+
+    /// Moves the files into the store, and says whether there were any.
+    boolean moveFilesInto(Supplier<KeptRows> store, long nowMs) throws IOException {
+        List<Path> files;
+        try (Stream<Path> all = Files.list(folder)) {
+            files = all.filter(file -> itemNamed(file.getFileName().toString(), 0) != null)
+                    .sorted()
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+        if (files.isEmpty()) return false;
+        KeptRows rows = store.get();
+        for (Path file : files) {
+            byte[] letter = DiskFaults.read(file);
+            Item item = itemNamed(file.getFileName().toString(), letter.length);
+            if (item == null) continue;
+            if (file.toString().endsWith(".ended")) rows.end(item, nowMs);
+            else if (letter.length > 0) rows.put(item, letter);
+            // An unreadable one is the operator's.
+            else Files.move(file, file.resolveSibling(file.getFileName() + ".unreadable"), ATOMIC_MOVE);
+        }
+        if (!rows.tables().sync().join()) throw new IOException("cannot save the messages of " + folder);
+        for (Path file : files) Files.deleteIfExists(file);
+        DurableFiles.sync(folder);
+        return true;
+    }
+
+    /// Copies the objects into the store, and returns the names of those that may go once a backup has them.
+    List<String> copyObjectsInto(Supplier<KeptRows> rows) throws ObjectStoreException {
+        var copied = new ArrayList<String>();
+        for (String name : store.list(shelf)) {
+            byte[] sealed = store.get(name, 0, Letter.MAX_BYTES + TAG_BYTES);
+            byte[] letter = sealed == null ? null : opened(name, sealed);
+            Item item = letter == null ? null : itemNamed(name.substring(shelf.length() + 1), letter.length);
+            if (letter != null && item != null) {
+                rows.get().putBack(item, letter);
+                copied.add(name);
+            } else if (sealed != null) {
+                LOG.log(Level.ERROR, name + " in the backup store is damaged, or its salt secret is missing here");
+            }
+        }
+        return copied;
+    }
+
+    void setAside(Item item, byte[] letter) throws IOException {
+        if (Files.notExists(folder)) SecretFiles.createFolder(folder);
+        DurableFiles.replace(folder.resolve(nameOf(item) + ".run-out"), letter);
+    }
+
+    static String nameOf(Item item) {
+        return item.side() + "-" + item.bank() + "-" + item.madeMs() + "-" + item.ref();
+    }
+
+    private static @Nullable Item itemNamed(String text, int bytes) {
+        Matcher name = NAME.matcher(text);
+        if (!name.matches()) return null;
+        var ref = new Ticket.Ref(
+                HexFormat.fromHexDigitsToLong(name.group(4)), HexFormat.fromHexDigitsToLong(name.group(5)));
+        return new Item(
+                Side.valueOf(name.group(1)),
+                Integer.parseInt(name.group(2)),
+                ref,
+                Long.parseLong(name.group(3)),
+                bytes);
+    }
+
+    /// Null if no secret here has sealed it.
+    private byte @Nullable [] opened(String name, byte[] sealed) {
+        if (sealed.length < TAG_BYTES) return null;
+        for (Hash key : keys.keysOfCopy(name)) {
+            try {
+                Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+                var nonce = new GCMParameterSpec(TAG_BYTES * Byte.SIZE, new byte[12]);
+                cipher.init(Cipher.DECRYPT_MODE, new SecretKeySpec(key.encoded(), "AES"), nonce);
+                return cipher.doFinal(sealed);
+            } catch (AEADBadTagException _) {
+                // It may be the next secret's.
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException("the JDK has AES-GCM", e);
+            }
+        }
+        return null;
+    }
+}

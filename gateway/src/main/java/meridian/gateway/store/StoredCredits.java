@@ -1,0 +1,341 @@
+package meridian.gateway.store;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import meridian.client.UnavailableException;
+import meridian.client.core.Gateway;
+import meridian.client.table.TableChanges;
+import meridian.client.table.Tables;
+import meridian.client.view.FeedReader;
+import meridian.client.view.FeedView;
+import meridian.gateway.iso.Gist;
+import meridian.gateway.iso.Seal;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.letter.Unreadable;
+import meridian.gateway.store.CreditPage.Credit;
+import meridian.protocol.port.Loop;
+import meridian.protocol.proof.FeedEntry;
+import org.jspecify.annotations.Nullable;
+
+/// The [CreditIndex] as a view of the [FeedReader]. Its state belongs to the store's loop.
+public final class StoredCredits implements CreditIndex {
+    private static final System.Logger LOG = System.getLogger(StoredCredits.class.getName());
+
+    /// So that a busy bank asks for several blocks at once.
+    private static final Duration PACE = Duration.ofMillis(10);
+
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(100);
+
+    private final Gateway gateway;
+    private final FeedReader reader;
+    private final Loop loop;
+    private final StoredSpool spool;
+    private final StoreUpkeep upkeep;
+    private final Consumer<RuntimeException> onFailure;
+    private final CreditSieve sieve;
+
+    /// What is to be run once a height has been read.
+    private final Map<Runnable, Long> waiting = new LinkedHashMap<>();
+
+    private @Nullable Follower follower;
+    private volatile FeedReader.@Nullable Seat seat;
+    private volatile Seen seen = Seen.NOTHING;
+    private KeptRows.@Nullable NumberedMark mark;
+    private boolean isFollowing;
+    private boolean hasEnded;
+
+    /// @param onFailure is told on the store's loop, and must end the life
+    public StoredCredits(Gateway gateway, FeedReader reader, StoredSpool spool, Consumer<RuntimeException> onFailure) {
+        this.gateway = gateway;
+        this.reader = reader;
+        loop = reader.loop();
+        this.spool = spool;
+        upkeep = spool.upkeep();
+        this.onFailure = onFailure;
+        sieve = new CreditSieve(gateway);
+    }
+
+    /// How far it is. Any thread may ask.
+    public Seen seen() {
+        return seen;
+    }
+
+    @Override
+    public void follow(Follower next) {
+        post(() -> {
+            follower = next;
+            var _ = upkeep.prepareCredits()
+                    .whenComplete((_, failure) -> post(() -> {
+                        if (failure != null) throw new UnavailableException("the store cannot be prepared: " + failure);
+                        begin();
+                    }));
+        });
+    }
+
+    @Override
+    public void fatesOf(List<UUID> ids, BiConsumer<List<List<Fate>>, Seen> then) {
+        post(() -> then.accept(isFollowing ? rows().fatesOf(ids) : Collections.nCopies(ids.size(), List.of()), seen));
+    }
+
+    @Override
+    public void find(CreditQuery query, Consumer<CreditsFound> then) {
+        Runnable answer = () -> then.accept(find(query));
+        post(() -> {
+            if (seen.height() >= query.onceRead()) {
+                answer.run();
+                return;
+            }
+            waiting.put(answer, query.onceRead());
+            loop.after(query.patience(), () -> waiting.remove(answer));
+        });
+    }
+
+    /// Before it follows, they are dropped. A ticket finds each again.
+    @Override
+    public void remember(List<Fate> unpaid) {
+        post(() -> {
+            if (isFollowing) rows().remember(unpaid);
+        });
+    }
+
+    @Override
+    public void keepGists(Map<Ticket.Ref, Gist> gists) {
+        post(() -> new CreditRows(reader.source().open()).keepGists(gists));
+    }
+
+    @Override
+    public void shownToBeSealed(Fate credit) {
+        post(() -> requireNonNull(follower).creditedAfterAll(credit));
+    }
+
+    @Override
+    public void acceptedFrom(long height, Consumer<@Nullable CreditPage> then) {
+        post(() -> {
+            FeedReader.Seat own = seat;
+            if (own == null || !isFollowing) {
+                then.accept(null);
+                return;
+            }
+            var _ = own.pageAt(height)
+                    .whenComplete((page, _) -> post(() -> then.accept(page == null ? null : acceptedIn(page))));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putMark(Spool.Mark next) {
+        return spool.onLoop(rows -> {
+            if (seat == null) return completedFuture(false);
+            mark = rows.putMark(next, mark, loop.wallMillis());
+            upkeep.keptChanged();
+            return rows.tables().sync();
+        });
+    }
+
+    /// Its life has ended.
+    ///
+    /// @param isWanted false to delete the index, since the bank has not used messages
+    public void close(boolean isWanted) {
+        loop.post(() -> {
+            hasEnded = true;
+            FeedReader.Seat own = seat;
+            if (own == null || !own.isTaken()) return;
+            own.leave();
+            if (isWanted || upkeep.hasRestoredCredits()) return;
+            try {
+                own.forgetPosition();
+                rows().clear();
+            } catch (UnavailableException e) {
+                LOG.log(Level.WARNING, "cannot delete the index of credits: " + e.getMessage());
+            }
+        });
+    }
+
+    /// Only once it has begun. Any thread may ask.
+    CreditRows rows() {
+        return new CreditRows(requireNonNull(seat).tables());
+    }
+
+    private void post(Runnable task) {
+        loop.post(() -> run(task));
+    }
+
+    private void run(Runnable task) {
+        if (hasEnded) return;
+        try {
+            task.run();
+        } catch (RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private void fail(RuntimeException cause) {
+        if (hasEnded) return;
+        hasEnded = true;
+        FeedReader.Seat own = seat;
+        if (own != null) own.leave();
+        onFailure.accept(cause);
+    }
+
+    private void begin() {
+        // Its follower goes by the ledger's time.
+        if (gateway.agents().timeMillis() == 0) {
+            loop.after(PACE, () -> run(this::begin));
+            return;
+        }
+        if (gateway.isOutdated()) throw new UnavailableException("the ledger has been restarted");
+        mark = spool.rows().mark();
+        FeedReader.Seat own = reader.join(new View());
+        seat = own;
+        if (own.nextHeight() == 0) rows().clear();
+        long from = Math.max(1, own.nextHeight());
+        requireNonNull(follower).begins(from, mark == null ? null : mark.mark());
+        repair(own, new ArrayList<>(rows().doubtedHeights()), from);
+    }
+
+    /// Reads those heights again at which release 5.0.0 may have left a credit out, and then follows the feed.
+    private void repair(FeedReader.Seat own, List<Long> doubted, long from) {
+        doubted.removeIf(height -> height >= from);
+        if (doubted.isEmpty()) {
+            isFollowing = true;
+            advance(new Seen(from - 1, 0, own.restarts(), false));
+            own.follow(from);
+            return;
+        }
+        var _ = own.pageAt(doubted.getFirst())
+                .thenComposeAsync(page -> sift(page, doubted, from), loop::post)
+                .whenComplete((step, _) -> {
+                    if (step != null) post(step);
+                    loop.after(
+                            step == null ? PAUSE_AFTER_FAILURE : Duration.ZERO,
+                            () -> run(() -> repair(own, doubted, from)));
+                });
+    }
+
+    private CompletableFuture<Runnable> sift(FeedView.Stretch page, List<Long> doubted, long from) {
+        List<FeedEntry> entries = page.entries().stream()
+                .filter(entry -> entry.height() < from && Collections.binarySearch(doubted, entry.height()) >= 0)
+                .toList();
+        return sieve.sift(entries).thenApply(sifted -> () -> {
+            var changes = new TableChanges();
+            List<Credit> found = sifted.addTo(rows(), changes);
+            while (!doubted.isEmpty() && doubted.getFirst() <= page.throughHeight())
+                CreditRows.doubt(doubted.removeFirst(), false, changes);
+            rows().tables().write(changes);
+            found.forEach(this::foundAgain);
+        });
+    }
+
+    private void foundAgain(Credit credit) {
+        LOG.log(
+                Level.WARNING,
+                "the index of credits of %s had forgotten the credit %s at height %d, and has it again"
+                        .formatted(
+                                Unreadable.nameOf(gateway, gateway.bank()),
+                                credit.fate().id(),
+                                credit.fate().height()));
+        if (credit.wasAccepted()) requireNonNull(follower).creditedAfterAll(credit.fate());
+    }
+
+    private void advance(Seen now) {
+        seen = now;
+        if (waiting.isEmpty()) return;
+        new LinkedHashMap<>(waiting).forEach((answer, height) -> {
+            if (height <= now.height() && waiting.remove(answer) != null) answer.run();
+        });
+    }
+
+    private CreditsFound find(CreditQuery query) {
+        if (!isFollowing) return new CreditsFound(Map.of(), Map.of(), Map.of(), Map.of(), seen);
+        CreditRows rows = rows();
+        Map<UUID, List<Fate>> byId =
+                found(query.ids(), id -> orNull(rows.fatesOf(List.of(id)).getFirst()));
+        return new CreditsFound(
+                byId,
+                found(query.names(), name -> orNull(rows.fatesNamed(name))),
+                found(query.ownNames(), name -> rows.lastNamed(name, gateway.bank())),
+                found(query.gists(), rows::gistOf),
+                seen);
+    }
+
+    private static <K, V> Map<K, V> found(List<K> keys, Function<K, @Nullable V> lookUp) {
+        var found = new HashMap<K, V>();
+        for (K key : keys) {
+            V value = lookUp.apply(key);
+            if (value != null) found.put(key, value);
+        }
+        return found;
+    }
+
+    private static @Nullable List<Fate> orNull(List<Fate> fates) {
+        return fates.isEmpty() ? null : fates;
+    }
+
+    private CreditPage acceptedIn(FeedView.Stretch page) {
+        List<Fate> accepted = page.entries().stream()
+                .filter(entry -> entry.payee() && Seal.isAccepted(entry.reference()))
+                .map(entry -> Fate.ofCredit(entry, true))
+                .toList();
+        List<List<Fate>> known = rows().fatesOf(accepted.stream().map(Fate::id).toList());
+        var credits = new ArrayList<Credit>();
+        for (int i = 0; i < accepted.size(); i++) {
+            if (known.get(i).contains(accepted.get(i))) credits.add(new Credit(accepted.get(i), true));
+        }
+        long through = Math.min(page.throughHeight(), seen.height());
+        return new CreditPage(credits, new Seen(through, 0, seen.restarts(), seen.hasCaughtUp()));
+    }
+
+    private final class View implements FeedView {
+        @Override
+        public String name() {
+            return CreditRows.VIEW;
+        }
+
+        @Override
+        public Duration pace() {
+            return PACE;
+        }
+
+        @Override
+        public boolean tellsCallers() {
+            return true;
+        }
+
+        @Override
+        public boolean rewind(Tables tables, long height) {
+            new CreditRows(tables).rewind(height);
+            return true;
+        }
+
+        @Override
+        public CompletableFuture<Taker> prepare(Stretch page) {
+            return sieve.sift(page.entries()).thenApply(sifted -> changes -> {
+                List<Credit> credits = sifted.addTo(rows(), changes);
+                return () -> {
+                    boolean hasCaughtUp = seen.hasCaughtUp() || page.reachesTheEnd();
+                    seen = new Seen(page.throughHeight(), page.timeMs(), seen.restarts(), hasCaughtUp);
+                    requireNonNull(follower).page(new CreditPage(credits, seen));
+                    advance(seen);
+                };
+            });
+        }
+
+        @Override
+        public void unseated(RuntimeException cause) {
+            fail(cause);
+        }
+    }
+}
