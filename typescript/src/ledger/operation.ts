@@ -10,11 +10,17 @@ const KINDS = [
 
 const [KIND_BITS, LINKED, DEADLINE, REFERENCE] = [0x1f, 0x20, 0x40, 0x80];
 
+/** The code of a transfer that the ledger checks for copies, and the codes of what counts as one. */
+const CHECKED_TRANSFER = 16;
+const MATCHES = ["half", "equal"] as const;
+
+type CopyCheck = { seen: bigint; branch: string; match: (typeof MATCHES)[number] };
+
 type Payment = { from: string; to: string; amount: string };
 
 /** An operation, with the names and spellings of the HTTP API. */
 export type Operation = { id: string } & (
-  | ({ kind: "transfer"; deadline_ms?: bigint; linked?: true; reference?: string } & Payment)
+  | ({ kind: "transfer"; deadline_ms?: bigint; linked?: true; reference?: string } & Payment & Partial<CopyCheck>)
   | { kind: "cancel"; reference?: string }
   | { kind: "open" | "freeze" | "unfreeze" | "close"; account: string }
   | ({ kind: "hold"; expires_ms: bigint; reference?: string } & Payment)
@@ -36,7 +42,8 @@ export const readAccount = (r: Reader): Account => ({ bank: r.u16(), number: r.u
 /** `bank` signed the batch, and so owns the operation's own account. */
 export function readOperation(r: Reader, bank: number, spelling: Spelling): Operation {
   const head = r.u8();
-  const kind = KINDS[head & KIND_BITS];
+  const isChecked = (head & KIND_BITS) === CHECKED_TRANSFER;
+  const kind = isChecked ? "transfer" : KINDS[head & KIND_BITS];
   check(kind, "unknown kind of operation");
   const id = readId(r);
   const own = () => spelling.account({ bank, number: r.u48() });
@@ -46,7 +53,7 @@ export function readOperation(r: Reader, bank: number, spelling: Spelling): Oper
   const anyReference = () => (head & REFERENCE ? { reference: reference() } : {});
   switch (kind) {
     case "transfer": {
-      const payment = { kind, id, from: own(), to: other(), amount: amount() };
+      const payment = { kind, id, from: own(), to: other(), amount: amount(), ...(isChecked ? readCheck(r) : {}) };
       const deadline = head & DEADLINE ? { deadline_ms: r.u64() } : {};
       return { ...payment, ...deadline, ...(head & LINKED ? { linked: true } : {}), ...anyReference() };
     }
@@ -74,6 +81,12 @@ export function readOperation(r: Reader, bank: number, spelling: Spelling): Oper
     case "close_day":
       return { kind, id, day: r.i64() };
   }
+}
+
+function readCheck(r: Reader): CopyCheck {
+  const [seen, branch, match] = [r.u64(), r.take(8).toString("hex"), MATCHES[r.u8()]];
+  check(match, "unknown kind of match");
+  return { seen, branch, match };
 }
 
 const readId = (r: Reader): string => [4, 2, 2, 2, 6].map((length) => r.take(length).toString("hex")).join("-");

@@ -32,6 +32,8 @@ const OUTCOMES = [
   "not_a_governor",
   "day_is_scheduled",
   "payer_bank_suspended",
+  "already_credited",
+  "acceptance_too_old",
 ] as const;
 
 export type Outcome =

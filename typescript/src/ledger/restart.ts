@@ -26,9 +26,12 @@ function readStanding(r: Reader) {
     barred: (flags & 1) !== 0,
     treasuryKey: flags & 2 ? r.key() : undefined,
     governs: (flags & 4) === 0,
-    quotas: flags & 8 ? { accounts: r.u64(), holds: r.u64(), bytesPerDay: r.u64() } : undefined,
+    quotas: flags & 8 ? readQuotas(r) : undefined,
   };
 }
+
+/** The top bit of the bytes a day says that a quota of recent credits follows. */
+const readQuotas = (r: Reader) => ({ accounts: r.u64(), holds: r.u64(), credits: r.i64() < 0n ? r.u64() : undefined });
 
 const readNode = (r: Reader) => ({
   name: r.text(),

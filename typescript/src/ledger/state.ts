@@ -19,8 +19,14 @@ export const readStateSummary = (r: Reader) =>
     supply: r.u64(),
     day: r.u64(),
     operationsExecuted: r.u64(),
-    batchesApplied: r.u64(),
+    window: r.i64() < 0n ? readWindow(r) : undefined,
   }));
+
+/** From version 5 of the rules. */
+export const readStamp = (r: Reader) => ({ version: BigInt(r.u16()), branch: r.take(8) });
+
+/** It follows if the top bit of the number of batches is set. */
+const readWindow = (r: Reader) => ({ stamp: readStamp(r), credits: readRoot(r), floor: r.u64(), clock: r.u64() });
 
 export function checkState(summary: StateSummary, commit: Commit): void {
   check(hashUnder("state/1", summary.encoded).equals(commit.stateRoot), "the state is not the commit's");

@@ -4,6 +4,7 @@ import type { Genesis } from "../ledger/genesis.js";
 import { type Operation, readOperation } from "../ledger/operation.js";
 import { type Outcome, outcomeOf } from "../ledger/outcome.js";
 import { Spelling } from "../ledger/spelling.js";
+import { readStamp } from "../ledger/state.js";
 import { hashUnder } from "../wire/crypto.js";
 import { shaped } from "../wire/json.js";
 import { isInTree, leaf, readPath, readRoot } from "../wire/merkle.js";
@@ -12,7 +13,14 @@ import { check } from "../wire/unproven.js";
 import { bankNamesSchema, type Certified, certifiedAt, checkClaims, openCertified } from "./file.js";
 
 /** An operation of `bank`, and how it ended. */
-export type Receipt = { format: "meridian-receipt/1"; bank: string; index: bigint } & Certified & Operation & Outcome;
+export type Receipt = {
+  format: "meridian-receipt/1";
+  bank: string;
+  index: bigint;
+  rules_version?: bigint;
+} & Certified &
+  Operation &
+  Outcome;
 
 const OUTCOMES_PER_GROUP = 48n;
 const VERDICT_APPLIED = 0;
@@ -45,8 +53,17 @@ const readOperationProof = (r: Reader) => ({
   groupPath: readPath(r),
   result: r.encoded(readBatchResult),
   resultPath: readPath(r),
-  summary: r.encoded(() => ({ batches: readRoot(r), feeds: readRoot(r), bankNames: readRoot(r) })),
+  summary: r.encoded(readResultsSummary),
 });
+
+/** A bit of the number of banks. */
+const STAMP_FOLLOWS = 1n << 30n;
+
+function readResultsSummary(r: Reader) {
+  const [batches, feeds, marked] = [readRoot(r), readRoot(r), readRoot(r)];
+  const bankNames = { ...marked, size: marked.size & ~STAMP_FOLLOWS };
+  return { batches, feeds, bankNames, stamp: marked.size & STAMP_FOLLOWS ? readStamp(r) : undefined };
+}
 
 type OperationProof = ReturnType<typeof readOperationProof>;
 
@@ -60,6 +77,7 @@ export function verifyReceipt(json: unknown, genesis: Genesis, epochs: Epochs): 
     bank: spelling.bank(proof.batch.bank),
     ...Reader.whole(proof.operation, (r) => readOperation(r, proof.batch.bank, spelling)),
     ...provenOutcome(proof),
+    ...(proof.summary.stamp ? { rules_version: proof.summary.stamp.version } : {}),
     index: proof.result.firstIndex + proof.operationPath.index,
     ...certifiedAt(commit, genesis),
   };

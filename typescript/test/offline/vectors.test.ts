@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { parseGenesis, Unproven, verify, verifyEarlyCertificate } from "../../src/index.js";
 import { genesis, vector, vectorsIn } from "../vectors.js";
 
-for (const folder of ["", "2/", "3/", "4/", "resized/", "participants/"]) {
+for (const folder of ["", "2/", "3/", "4/", "5/", "resized/", "participants/"]) {
   const genesis = parseGenesis(vector(`${folder}genesis.json`));
   for (const name of vectorsIn(`${folder}valid`)) {
     test(`${name} proves its claims, and no longer does with any field changed or missing`, () => {

@@ -32,6 +32,9 @@ public final class Reasons {
     /// Pending: this gateway was closed, lost its disk, or halted on proof of a fork.
     public static final String STOPPED = "stopped";
 
+    /// Pending: a transfer was accepted on another branch of the ledger, and needs a new acceptance.
+    public static final String OTHER_BRANCH = "other_branch";
+
     /// Conflict: the id belongs to an operation with other fields.
     public static final String ID_REUSED = "id_reused";
 

@@ -105,9 +105,16 @@ public final class ProposeCommand extends CommandGroup {
                             description = "Of its batches. With 0 it follows bank_bytes_per_day.")
                     @Nullable
                     Long bytes,
+            @Option(
+                            names = "--credits",
+                            paramLabel = "N",
+                            hidden = true,
+                            description = "That it may pay by message in ten seconds. It needs version 5 of the rules.")
+                    @Nullable
+                    Long credits,
             @Parameters(paramLabel = "BANK") String name)
             throws IOException, InterruptedException {
-        if (accounts == null && holds == null && bytes == null)
+        if (accounts == null && holds == null && bytes == null && credits == null)
             throw new CommandFailure("give --accounts, --holds or --bytes-per-day");
         Roster roster = KnownRoster.requireSeen(draft.dir.open());
         Bank bank = roster.requireBank(name);
@@ -115,7 +122,8 @@ public final class ProposeCommand extends CommandGroup {
         var quotas = new Quotas(
                 requireNonNullElse(accounts, present.accounts()),
                 requireNonNullElse(holds, present.holds()),
-                requireNonNullElse(bytes, present.bytesPerDay()));
+                requireNonNullElse(bytes, present.bytesPerDay()),
+                requireNonNullElse(credits, present.credits()));
         if (quotas.accounts() > present.accounts() || quotas.holds() > present.holds())
             roster.with(bank.with(bank.charter().with(quotas))).requireQuotasToFit();
         draft.write(new Change.SetQuotas(name, quotas));

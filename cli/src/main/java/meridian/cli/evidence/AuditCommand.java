@@ -6,6 +6,7 @@ import com.google.auto.service.AutoService;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.stream.IntStream;
 import meridian.cli.CommandFailure;
 import meridian.cli.PublicFiles;
@@ -43,8 +44,9 @@ import picocli.CommandLine.Option;
             "The node must be stopped; or give a backup of its data folder. Neither is changed."
         })
 public final class AuditCommand implements Subcommand {
-    private static final Parallel ALL_CORES =
-            (parts, part) -> IntStream.range(0, parts).parallel().forEach(part);
+    private static final Parallel ALL_CORES = ((Parallel)
+                    (parts, part) -> IntStream.range(0, parts).parallel().forEach(part))
+            .keyedBy(() -> new SecureRandom().nextLong());
 
     @Mixin
     ClusterOption dir = new ClusterOption();

@@ -27,6 +27,7 @@ import meridian.client.ReceiptLookup;
 import meridian.client.Rival;
 import meridian.client.Turn;
 import meridian.client.UnavailableException;
+import meridian.client.WindowFacts;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.Heap;
 import meridian.client.core.read.FeedPosition;
@@ -459,6 +460,11 @@ public final class Gateway implements Receiver {
                 minHeight,
                 timeout,
                 (floor, deadline) -> engine.reads.facts(floor, hasCaller, deadline, engine.rosters));
+    }
+
+    /// The ledger's window of recent credits. It is empty before version 5 of the rules.
+    public CompletableFuture<Optional<WindowFacts>> window(long minHeight, Duration timeout) {
+        return read(minHeight, timeout, (floor, deadline) -> engine.reads.window(floor, deadline, engine.rosters));
     }
 
     /// When an open hold of the bank's expires, which is sooner than it was placed for if the longest life has been

@@ -6,6 +6,7 @@ import meridian.client.core.port.GatewayStore.Entry;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Kind;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
 
 /// Encodes an id's key and record in buffers that it reuses, so each thread needs its own.
@@ -63,7 +64,9 @@ final class IdRecords {
 
     long fingerprint(byte[] packed, int start, int end) {
         digest.update(salt);
-        digest.update(packed, start, end - start);
+        if (end > start && Operations.isChecked(packed[start]))
+            digest.update(Operations.withoutCheck(packed, start, end));
+        else digest.update(packed, start, end - start);
         Sha256.finishInto(digest, hash.array(), 0);
         return hash.getLong(0);
     }

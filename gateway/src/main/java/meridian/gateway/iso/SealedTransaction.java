@@ -41,7 +41,7 @@ public record SealedTransaction(Payment payment, Seal seal) {
     /// @throws MalformedException if no gateway can have written it
     public static Optional<String> caveatOn(Reference stored, Seal seal, Receipt receipt, Genesis genesis) {
         if (Seal.hasWholeHashOf(seal.reference(), stored)) return Optional.empty();
-        long lastMs = ShortSeals.lastMs(ShortSeals.switchAmong(receipt.handovers(), genesis));
+        long lastMs = ShortSeals.lastMs(ShortSeals.switchAmong(receipt.handovers(), genesis, receipt.stamp() != null));
         require(
                 !stored.isLongSeal() && receipt.anchor().commit().timeMillis() <= lastMs,
                 "the transfer has only a part of the seal's hash, which its payer could fit to another message too");

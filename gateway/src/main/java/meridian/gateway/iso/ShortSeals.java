@@ -33,7 +33,10 @@ public final class ShortSeals {
 
     /// The switch as a receipt's handovers show it, or null. Only a new version of the rules or of the blocks ends an
     /// epoch and changes no member, and each does so once.
-    static @Nullable CutOver switchAmong(List<Handover> handovers, Genesis genesis) {
+    ///
+    /// @param isPast whether the receipt names a later version, so that its last such handover is no earlier
+    public static @Nullable CutOver switchAmong(List<Handover> handovers, Genesis genesis, boolean isPast) {
+        CutOver last = null;
         int version = genesis.rulesVersion();
         if (FourthRules.holdUnder(version)) return CutOver.NONE;
         Committee committee = genesis.roster().committee();
@@ -41,11 +44,12 @@ public final class ShortSeals {
             boolean isRenewal = each instanceof Handover.Certified
                     && Set.copyOf(committee.members())
                             .equals(Set.copyOf(each.next().members()));
-            if (isRenewal) version++;
-            if (FourthRules.holdUnder(version))
-                return new CutOver(each.last().height(), each.last().timeMillis());
+            if (isRenewal) {
+                last = new CutOver(each.last().height(), each.last().timeMillis());
+                if (FourthRules.holdUnder(++version)) return last;
+            }
             committee = each.next();
         }
-        return null;
+        return isPast ? last : null;
     }
 }

@@ -73,7 +73,8 @@ public record Verdict(String status, String code, String detail) {
             case "payer_frozen", "payee_frozen" -> "AC06";
             case "payee_bank_suspended" -> "AG11";
             case "invalid_amount" -> "AM12";
-            case "deadline_passed" -> "TM01";
+            case "already_credited" -> "AM05";
+            case "deadline_passed", "acceptance_too_old" -> "TM01";
             default -> SEE_DETAIL;
         };
     }

@@ -873,7 +873,7 @@ components:
       properties:
         id: { type: [string, "null"] }
         status: { type: string, enum: [applied, declined, cancelled, pending, refused, unknown, conflict, invalid, expired] }
-        reason: { type: [string, "null"], examples: [insufficient_funds] }
+        reason: { type: [string, "null"], examples: [insufficient_funds, already_credited, acceptance_too_old, quota_exceeded] }
         height: { type: [integer, "null"], format: int64 }
         index: { type: [integer, "null"], description: The position among that block's operations. }
         replayed: { type: boolean, description: "False only for the call whose own attempt was certified. That answer can be lost, so book on the first outcome." }
@@ -911,6 +911,11 @@ components:
       type: object
       description: A file for `meridian verify`. Its `format` says of which kind.
       additionalProperties: true
+      properties:
+        rules_version: { type: integer, description: "In a receipt, from version 5 of the ledger's rules on." }
+        seen: { type: integer, format: int64, description: "For a transfer that the ledger checked for copies, the height up to which its payee had found none." }
+        branch: { type: string, description: Given together with `seen`. }
+        match: { type: string, enum: [half, equal], description: "Given together with `seen`. How much a credit must have to be a copy." }
     Status:
       type: object
       additionalProperties: true

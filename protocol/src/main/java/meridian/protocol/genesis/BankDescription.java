@@ -40,6 +40,9 @@ public record BankDescription(
         nodes = List.copyOf(nodes);
         require(nodes.size() <= MAX_NODES, "a bank describes at most " + MAX_NODES + " nodes");
         require(charter.sharesEqually(), "unknown flags");
+        require(
+                charter.quotas() == null || charter.quotas().credits() == Quotas.USUAL_CREDITS,
+                "only 'propose quotas' sets a bank's recent credits");
         require(charter.governs() || nodes.isEmpty(), "a participant has no node");
     }
 

@@ -11,7 +11,7 @@ import static meridian.protocol.operation.Layout.REFERENCE;
 import java.util.Locale;
 
 /// The kinds of operation, with the fields and options that each carries. A kind's position here is
-/// its code in a batch, so new kinds go last.
+/// its code in a batch, so new kinds go last. [Layout#CHECKED_TRANSFER] is taken.
 public enum Kind {
     TRANSFER(ACCOUNT | COUNTERPARTY | AMOUNT, 0, LINKED | DEADLINE | REFERENCE),
     CANCEL(0, 0, REFERENCE),

@@ -20,11 +20,40 @@ public sealed interface Operation {
     ///
     /// @param deadlineMs declined in a block whose time is later
     /// @param linked this and the next transfer of the batch both apply, or neither does
+    /// @param check only with a long seal, and outside any linked group
     record Transfer(
-            UUID id, AccountId from, AccountId to, long amount, long deadlineMs, Reference reference, boolean linked)
+            UUID id,
+            AccountId from,
+            AccountId to,
+            long amount,
+            long deadlineMs,
+            Reference reference,
+            boolean linked,
+            @Nullable CopyCheck check)
             implements Operation {
+        public Transfer {
+            if (check != null && (linked || !reference.isLongSeal()))
+                throw new IllegalArgumentException("a checked transfer has a long seal, and is not linked");
+        }
+
+        public Transfer(
+                UUID id,
+                AccountId from,
+                AccountId to,
+                long amount,
+                long deadlineMs,
+                Reference reference,
+                boolean linked) {
+            this(id, from, to, amount, deadlineMs, reference, linked, null);
+        }
+
         public Transfer(UUID id, AccountId from, AccountId to, long amount) {
             this(id, from, to, amount, NO_DEADLINE, Reference.NONE, false);
+        }
+
+        /// The same payment, which the ledger declines if its payee has just been credited with a copy.
+        public Transfer checkedBy(CopyCheck accepted) {
+            return new Transfer(id, from, to, amount, deadlineMs, reference, linked, accepted);
         }
 
         @Override

@@ -15,6 +15,9 @@ public final class OperationCursor {
     /// The head byte of a transfer with no options.
     private static final int PLAIN_TRANSFER = Kind.TRANSFER.ordinal();
 
+    /// In [#options], above the bits of the head.
+    private static final int CHECKED = 0x100;
+
     private final int bank;
     private final byte[] packed;
     private int start;
@@ -59,16 +62,24 @@ public final class OperationCursor {
 
     private void readAny() {
         Kind kind = readHead(Byte.toUnsignedInt(packed[start]));
-        require(Layout.fixedBytes(kind, options) <= packed.length - start, "an operation ends too early");
+        int checkBytes = isChecked() ? CopyCheck.BYTES : 0;
+        require(Layout.fixedBytes(kind, options) + checkBytes <= packed.length - start, "an operation ends too early");
         end = start + 1 + Layout.ID_BYTES;
         accountKey = (kind.fields & Layout.ACCOUNT) == 0 ? 0 : AccountId.key(bank, takeNumber());
         counterpartyKey = (kind.fields & Layout.COUNTERPARTY) == 0 ? 0 : takeLong();
         amount = (kind.fields & Layout.AMOUNT) == 0 ? 0 : takeLong();
+        end += checkBytes;
         holdIdAt = end;
         if ((kind.fields & Layout.HOLD_ID) != 0) end += Layout.ID_BYTES;
         deadlineMs = (options & Layout.DEADLINE) == 0 ? Operation.NO_DEADLINE : takeDeadline();
         if (Layout.isSigned(kind, options)) end += Signature.BYTES;
         referenceBytes = (options & Layout.REFERENCE) == 0 ? 0 : takeReference();
+        if (isChecked()) requireWellChecked();
+    }
+
+    private void requireWellChecked() {
+        require(!linked() && hasLongSeal(), "a checked transfer has a long seal, and is not linked");
+        require(seen() >= 0 && matchCode() < CopyCheck.Match.BY_CODE.length, "a transfer's check is out of range");
     }
 
     /// Makes [#next] read the operation at this offset, which [#start] gave earlier.
@@ -134,6 +145,36 @@ public final class OperationCursor {
         return (options & Layout.LINKED) != 0;
     }
 
+    /// Whether it is a transfer with a [CopyCheck], whose fields the next three methods then give.
+    public boolean isChecked() {
+        return (options & CHECKED) != 0;
+    }
+
+    public long seen() {
+        return BigEndian.getLong(packed, start + Operations.TRANSFER_BYTES);
+    }
+
+    public long branch() {
+        return BigEndian.getLong(packed, start + Operations.TRANSFER_BYTES + Long.BYTES);
+    }
+
+    public CopyCheck.Match match() {
+        return CopyCheck.Match.BY_CODE[matchCode()];
+    }
+
+    private int matchCode() {
+        return Byte.toUnsignedInt(packed[start + Operations.TRANSFER_BYTES + 2 * Long.BYTES]);
+    }
+
+    /// Whether it may be part of a linked group.
+    public boolean canBeLinked() {
+        return kind() == Kind.TRANSFER && !isChecked();
+    }
+
+    public boolean hasLongSeal() {
+        return referenceBytes > Reference.MAX_BYTES;
+    }
+
     /// The length of the reference, which is the operation's last field.
     public int referenceBytes() {
         return referenceBytes;
@@ -157,7 +198,16 @@ public final class OperationCursor {
         var other = AccountId.ofKey(counterpartyKey);
         Kind kind = kind();
         return switch (kind) {
-            case TRANSFER -> new Operation.Transfer(id(), own, other, amount, deadlineMs, reference(), linked());
+            case TRANSFER ->
+                new Operation.Transfer(
+                        id(),
+                        own,
+                        other,
+                        amount,
+                        deadlineMs,
+                        reference(),
+                        linked(),
+                        isChecked() ? new CopyCheck(seen(), branch(), match()) : null);
             case CANCEL -> new Operation.Cancel(id(), reference());
             case OPEN, FREEZE, UNFREEZE, CLOSE -> new Operation.AccountChange(kind, id(), own);
             case HOLD -> new Operation.Hold(id(), own, other, amount, deadlineMs, reference());
@@ -177,13 +227,15 @@ public final class OperationCursor {
     }
 
     private Kind readHead(int head) {
-        int code = head & Layout.KIND_MASK;
+        boolean isChecked = (head & Layout.KIND_MASK) == Layout.CHECKED_TRANSFER;
+        int code = isChecked ? PLAIN_TRANSFER : head & Layout.KIND_MASK;
         require(code < KINDS.length, "unknown kind of operation");
         kindCode = code;
         Kind kind = KINDS[code];
         options = head & ~Layout.KIND_MASK;
         require((options & ~kind.allowedOptions) == 0, "an operation has an option that its kind does not allow");
         require((kind.requiredOptions & ~options) == 0, "an operation lacks an option that its kind requires");
+        if (isChecked) options |= CHECKED;
         return kind;
     }
 

@@ -3,6 +3,7 @@ package meridian.protocol.operation;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
@@ -17,8 +18,9 @@ public final class Operations {
     public static final int MIN_BYTES = 17;
     /// Of one with no long seal.
     public static final int MAX_TRANSFER_BYTES = 80;
-    /// A transfer with the longest seal.
-    public static final int MAX_BYTES = MAX_TRANSFER_BYTES - Reference.MAX_BYTES + SealNames.LONGEST_SEAL_BYTES;
+    /// A checked transfer with the longest seal.
+    public static final int MAX_BYTES =
+            MAX_TRANSFER_BYTES - Reference.MAX_BYTES + SealNames.LONGEST_SEAL_BYTES + CopyCheck.BYTES;
 
     private Operations() {}
 
@@ -38,7 +40,7 @@ public final class Operations {
         boolean linked = false;
         for (int i = 0; i < count; i++) {
             require(cursor.next(), "the operations do not match their count");
-            require(!linked || cursor.kind() == Kind.TRANSFER, "a transfer is linked to another kind of operation");
+            require(!linked || cursor.canBeLinked(), "a transfer is linked to another kind of operation");
             linked = cursor.linked();
             Merkle.leafInto(hasher, packed, cursor.start(), cursor.end() - cursor.start(), leaves, i * Hash.BYTES);
         }
@@ -51,9 +53,42 @@ public final class Operations {
     /// Whether any has a long seal, which no release before 5.0.0 can read.
     public static boolean haveLongSeal(byte[] packed) {
         for (var cursor = new OperationCursor(0, packed); cursor.next(); ) {
-            if (cursor.referenceBytes() > Reference.MAX_BYTES) return true;
+            if (cursor.hasLongSeal()) return true;
         }
         return false;
+    }
+
+    /// Whether any has a [CopyCheck], which no release before 6.0.0 can read.
+    public static boolean haveCheck(byte[] packed) {
+        for (var cursor = new OperationCursor(0, packed); cursor.next(); ) {
+            if (cursor.isChecked()) return true;
+        }
+        return false;
+    }
+
+    /// Whether an operation with this first byte has a [CopyCheck].
+    public static boolean isChecked(int head) {
+        return (head & Layout.KIND_MASK) == Layout.CHECKED_TRANSFER;
+    }
+
+    /// The bytes that the checked transfer at `[start, end)` would have with no check.
+    public static byte[] withoutCheck(byte[] packed, int start, int end) {
+        byte[] terms = Arrays.copyOfRange(packed, start, end - CopyCheck.BYTES);
+        terms[0] &= (byte) ~Layout.KIND_MASK;
+        System.arraycopy(
+                packed, start + TRANSFER_BYTES + CopyCheck.BYTES, terms, TRANSFER_BYTES, terms.length - TRANSFER_BYTES);
+        return terms;
+    }
+
+    /// Whether one operation repeats the other. Their checks may differ, since each offer is accepted anew.
+    public static boolean areSame(byte[] one, int start, int end, byte[] other, int otherStart, int otherEnd) {
+        if (start == end || otherStart == otherEnd) return end - start == otherEnd - otherStart;
+        if (isChecked(one[start]))
+            return areSame(
+                    other, otherStart, otherEnd, withoutCheck(one, start, end), 0, end - start - CopyCheck.BYTES);
+        return isChecked(other[otherStart])
+                ? areSame(other, otherStart, otherEnd, one, start, end)
+                : Arrays.equals(one, start, end, other, otherStart, otherEnd);
     }
 
     public static byte[] pack(int bank, List<? extends Operation> operations) {

@@ -44,7 +44,8 @@ public final class OperationsBuilder {
         return addSealed(operation);
     }
 
-    /// The same, but a transfer or a cancel may have a [long seal][SealNames]. That needs version 4 of the rules.
+    /// The same, but a transfer or a cancel may have a [long seal][SealNames]. That needs version 4 of the rules,
+    /// and a [CopyCheck] version 5.
     public OperationsBuilder addSealed(Operation operation) {
         switch (operation) {
             case Operation.Transfer transfer -> addTransfer(transfer);
@@ -100,8 +101,13 @@ public final class OperationsBuilder {
         boolean timed = transfer.deadlineMs() != Operation.NO_DEADLINE;
         if (timed) requireTime(transfer.deadlineMs());
         int options = (transfer.linked() ? Layout.LINKED : 0) | (timed ? Layout.DEADLINE : 0);
+        CopyCheck check = transfer.check();
+        // A transfer's own code is zero.
+        if (check != null) options |= Layout.CHECKED_TRANSFER;
         head(transfer, options | optionFor(transfer.reference()), transfer.from());
         out.i64(transfer.to().key()).i64(transfer.amount());
+        if (check != null)
+            out.u64(check.seen()).i64(check.branch()).u8(check.match().ordinal());
         if (timed) out.i64(transfer.deadlineMs());
         reference(transfer.reference());
     }

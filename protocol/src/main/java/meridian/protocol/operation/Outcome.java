@@ -45,7 +45,11 @@ public enum Outcome {
     /// A vote to close a day that closes by itself. From version 3 of the rules.
     DAY_IS_SCHEDULED,
     /// A hold cannot be posted while its payer's bank is suspended. From version 4 of the rules.
-    PAYER_BANK_SUSPENDED;
+    PAYER_BANK_SUSPENDED,
+    /// The payee has just been credited with a copy of this payment. From version 5 of the rules.
+    ALREADY_CREDITED,
+    /// The ledger can no longer tell whether it has since the payee looked. From version 5 of the rules.
+    ACCEPTANCE_TOO_OLD;
 
     private static final Outcome[] BY_CODE = values();
 

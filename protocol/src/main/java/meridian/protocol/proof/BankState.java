@@ -12,10 +12,11 @@ import meridian.protocol.wire.Writer;
 /// @param lastResult the [BatchResult#hash] of its last applied batch, or zero
 /// @param lastResultHeight that batch's height, or 0
 /// @param votedDay the last business day that it voted to close, or 0
+/// @param credits how many of its payments the window lists, which count towards its quota
 public record BankState(
-        ChainHead head, Hash lastResult, long lastResultHeight, FeedHead feed, long votedDay, Usage usage)
+        ChainHead head, Hash lastResult, long lastResultHeight, FeedHead feed, long votedDay, Usage usage, long credits)
         implements Writable {
-    public static final BankState NEW = new BankState(ChainHead.EMPTY, Hash.ZERO, 0, FeedHead.EMPTY, 0, Usage.NONE);
+    public static final BankState NEW = new BankState(ChainHead.EMPTY, Hash.ZERO, 0, FeedHead.EMPTY, 0, Usage.NONE, 0);
 
     /// What the bank has used of its allowances, which version 1 of the rules does not count.
     ///
@@ -34,19 +35,23 @@ public record BankState(
     }
 
     public BankState withBatch(ChainHead nextHead, Hash result, long height) {
-        return new BankState(nextHead, result, height, feed, votedDay, usage);
+        return new BankState(nextHead, result, height, feed, votedDay, usage, credits);
     }
 
     public BankState withFeed(FeedHead nextFeed) {
-        return new BankState(head, lastResult, lastResultHeight, nextFeed, votedDay, usage);
+        return new BankState(head, lastResult, lastResultHeight, nextFeed, votedDay, usage, credits);
     }
 
     public BankState withVote(long day) {
-        return new BankState(head, lastResult, lastResultHeight, feed, day, usage);
+        return new BankState(head, lastResult, lastResultHeight, feed, day, usage, credits);
     }
 
     public BankState withUsage(Usage next) {
-        return new BankState(head, lastResult, lastResultHeight, feed, votedDay, next);
+        return new BankState(head, lastResult, lastResultHeight, feed, votedDay, next, credits);
+    }
+
+    public BankState withCredits(long count) {
+        return new BankState(head, lastResult, lastResultHeight, feed, votedDay, usage, count);
     }
 
     /// Its leaf in the tree of banks.
@@ -57,16 +62,19 @@ public record BankState(
     public static BankState read(Reader in) {
         ChainHead head = ChainHead.read(in);
         Hash lastResult = Hash.read(in);
-        long lastResultHeight = in.u64();
+        var height = MarkedNumber.read(in);
+        long credits = height.rest(in, Reader::u64, 0L);
         FeedHead feed = FeedHead.read(in);
         var day = MarkedNumber.read(in);
         return new BankState(
-                head, lastResult, lastResultHeight, feed, day.number(), day.rest(in, Usage::read, Usage.NONE));
+                head, lastResult, height.number(), feed, day.number(), day.rest(in, Usage::read, Usage.NONE), credits);
     }
 
     @Override
     public void write(Writer out) {
-        out.put(head).put(lastResult).u64(lastResultHeight).put(feed);
+        out.put(head).put(lastResult).put(new MarkedNumber(lastResultHeight, credits != 0));
+        if (credits != 0) out.u64(credits);
+        out.put(feed);
         var day = new MarkedNumber(votedDay, !usage.equals(Usage.NONE));
         out.put(day);
         if (day.moreFollows()) out.put(usage);

@@ -6,6 +6,7 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Variants;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// A stretch of one bank's feed from which a node cannot have left anything out. Each head's hash covers the head
 /// before it, so proving the last one proves every section, and that the first follows `start` with no gap.
@@ -19,6 +20,10 @@ public record FeedPage(int bank, FeedHead start, List<FeedSection> sections, End
     /// Ties the page's last head to a commit.
     public sealed interface End extends Writable {
         boolean proves(int bank, FeedHead head, Commit commit);
+
+        /// That of the commit's block. Null before version 5 of the rules.
+        @Nullable
+        RulesStamp stamp();
     }
 
     /// The last section is in the commit's own block. Any stored block can prove this.
@@ -28,6 +33,11 @@ public record FeedPage(int bank, FeedHead start, List<FeedSection> sections, End
             return head.height() == commit.height()
                     && path.leads(head.hash(), summary.feeds())
                     && summary.root().equals(commit.resultsRoot());
+        }
+
+        @Override
+        public @Nullable RulesStamp stamp() {
+            return summary.stamp();
         }
 
         static InBlock read(Reader in) {
@@ -45,6 +55,12 @@ public record FeedPage(int bank, FeedHead start, List<FeedSection> sections, End
         @Override
         public boolean proves(int bank, FeedHead head, Commit commit) {
             return proof.bank() == bank && proof.state().feed().equals(head) && proof.isIn(commit);
+        }
+
+        @Override
+        public @Nullable RulesStamp stamp() {
+            WindowSummary window = proof.summary().window();
+            return window == null ? null : window.stamp();
         }
 
         @Override

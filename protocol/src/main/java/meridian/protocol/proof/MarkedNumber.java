@@ -6,7 +6,7 @@ import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
 
-/// The last number of a record of version 1, whose top bit was always clear and now says that more fields follow. So
+/// A number of a released record, whose top bit was always clear and now says that more fields follow. So
 /// what was stored or hashed without those fields reads and hashes the same.
 record MarkedNumber(long number, boolean moreFollows) implements Writable {
     static MarkedNumber read(Reader in) {

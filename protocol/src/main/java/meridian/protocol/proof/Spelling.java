@@ -1,10 +1,12 @@
 package meridian.protocol.proof;
 
+import java.util.HexFormat;
 import java.util.List;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.operation.Consent;
+import meridian.protocol.operation.CopyCheck;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.roster.Bank;
@@ -40,6 +42,10 @@ public record Spelling(List<String> banks, int decimals) {
                 putPayment(json, transfer.from(), transfer.to(), transfer.amount());
                 if (transfer.deadlineMs() != Operation.NO_DEADLINE) json.put("deadline_ms", transfer.deadlineMs());
                 if (transfer.linked()) json.put("linked", true);
+                if (transfer.check() instanceof CopyCheck(long seen, long branch, var match))
+                    json.put("seen", seen)
+                            .put("branch", HexFormat.of().toHexDigits(branch))
+                            .put("match", match.label());
                 yield putReference(json, transfer.reference());
             }
             case Operation.Cancel cancel -> putReference(json, cancel.reference());

@@ -1,11 +1,13 @@
 package meridian.protocol.proof;
 
+import java.util.ArrayList;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Reader;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// What a commit's state root is the hash of: everything that later execution depends on. With a certificate it
 /// also proves the supply and the business day.
@@ -18,6 +20,7 @@ import meridian.protocol.wire.Writer;
 /// @param day the business day that is open; the first is 1
 /// @param operationCount all operations executed so far
 /// @param batchCount all batches applied so far
+/// @param window null before version 5 of the rules
 public record StateSummary(
         TreeRoot accounts,
         TreeRoot held,
@@ -30,8 +33,10 @@ public record StateSummary(
         long supply,
         long day,
         long operationCount,
-        long batchCount)
+        long batchCount,
+        @Nullable WindowSummary window)
         implements Writable {
+    private static final int TREES = 7;
 
     public Hash root() {
         return Sha256.of("state/1", this);
@@ -42,19 +47,27 @@ public record StateSummary(
     }
 
     public static StateSummary read(Reader in) {
+        var trees = new ArrayList<TreeRoot>();
+        while (trees.size() < TREES) trees.add(TreeRoot.read(in));
+        Hash membership = Hash.read(in);
+        long supply = in.u64();
+        long day = in.u64();
+        long operations = in.u64();
+        var batches = MarkedNumber.read(in);
         return new StateSummary(
-                TreeRoot.read(in),
-                TreeRoot.read(in),
-                TreeRoot.read(in),
-                TreeRoot.read(in),
-                TreeRoot.read(in),
-                TreeRoot.read(in),
-                TreeRoot.read(in),
-                Hash.read(in),
-                in.u64(),
-                in.u64(),
-                in.u64(),
-                in.u64());
+                trees.get(0),
+                trees.get(1),
+                trees.get(2),
+                trees.get(3),
+                trees.get(4),
+                trees.get(5),
+                trees.get(6),
+                membership,
+                supply,
+                day,
+                operations,
+                batches.number(),
+                batches.moreFollows() ? WindowSummary.read(in) : null);
     }
 
     @Override
@@ -66,6 +79,7 @@ public record StateSummary(
                 .put(settlements)
                 .put(banks)
                 .put(bankNames);
-        out.put(membership).u64(supply).u64(day).u64(operationCount).u64(batchCount);
+        out.put(membership).u64(supply).u64(day).u64(operationCount).put(new MarkedNumber(batchCount, window != null));
+        if (window != null) out.put(window);
     }
 }

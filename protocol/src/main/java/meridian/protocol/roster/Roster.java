@@ -148,6 +148,13 @@ public final class Roster implements Writable {
         return own == Quotas.USUAL_BYTES ? parameters.get(Parameter.BANK_BYTES_PER_DAY) : own;
     }
 
+    /// How many of this bank's sealed transfers the window lists at once, from version 5 of the rules.
+    public long creditsOf(int bank) {
+        long own = quotasOf(bank).credits();
+        if (own != Quotas.USUAL_CREDITS) return own;
+        return bank(bank).governs() ? Quotas.CREDITS_OF_A_GOVERNOR : Quotas.CREDITS_OF_A_PARTICIPANT;
+    }
+
     /// The accounts that all banks together may open.
     public long allAccounts() {
         return allAccounts;

@@ -170,7 +170,7 @@ class EpochChainTest {
     private Restart restart(Restart.Order order, Roster claimed, int approvals) {
         var none = TreeRoot.read(new Reader(new byte[64]));
         var state = new StateSummary(
-                none, none, none, none, none, none, none, genesis.roster().hashWith(Hash.ZERO), 0, 1, 0, 0);
+                none, none, none, none, none, none, none, genesis.roster().hashWith(Hash.ZERO), 0, 1, 0, 0, null);
         var certificate = certify(first, new Commit(1, 5, 0, Hash.ZERO, Hash.ZERO, state.root(), Hash.ZERO, null));
         var signed = banks.stream()
                 .limit(approvals)

@@ -43,7 +43,8 @@ class OperationsTest {
         assertEquals(138, Operations.pack(3, List.of(SIGNED)).length);
         var longest = new byte[SealNames.LONGEST_SEAL_BYTES];
         longest[Reference.MAX_BYTES] = SealNames.countByte(SealNames.MOST);
-        var sealed = new Operation.Transfer(ID, OWN, OTHER, 7, 9, Reference.of(longest), false);
+        var sealed = new Operation.Transfer(ID, OWN, OTHER, 7, 9, Reference.of(longest), false)
+                .checkedBy(new CopyCheck(1, -1, CopyCheck.Match.EQUAL));
         assertEquals(
                 Operations.MAX_BYTES, new OperationsBuilder(3).addSealed(sealed).bytes().length);
         assertEquals(Operations.MIN_BYTES, Operations.pack(3, List.of(new Operation.Cancel(ID))).length);

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.ChainHead;
+import meridian.protocol.chain.WindowClock;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Merkle;
 import meridian.protocol.proof.BankState;
@@ -84,7 +85,8 @@ final class BlockExecution {
     }
 
     /// Changes the accounts and the chain heads. Meanwhile another core may digest the feed entries so far.
-    void apply() {
+    void apply(long parentMillis) {
+        state.rules().window().beginBlock(before.fifth(), block.height(), WindowClock.step(parentMillis, law.timeMs()));
         List<Batch> batches = block.batches();
         long[][] hints = locate(batches);
         digests.cover(banks.size());

@@ -25,6 +25,7 @@ import meridian.protocol.proof.TreeRoot;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.MalformedException;
+import meridian.replica.ledger.rules.CreditWindow;
 import meridian.replica.ledger.rules.StateBound;
 import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.RecordTree;
@@ -87,7 +88,8 @@ public final class Ledger {
                 table -> table == Table.ACCOUNTS ? accounts : new RecordTree(table.recordBytes()),
                 List.of(),
                 MembershipState.of(genesis, scheme),
-                new State.Counters(genesis.opening().supply(), 1, 0, 0));
+                new State.Counters(genesis.opening().supply(), 1, 0, 0, CreditWindow.Values.UNOPENED),
+                parallel::secret);
         hashAccounts(state, parallel);
         Hash root = state.summarize(true).root();
         var first = new Commit(Genesis.FIRST_EPOCH, 0, 0, genesis.hash(), Hash.ZERO, root, Hash.ZERO, null);
@@ -341,7 +343,7 @@ public final class Ledger {
         MembershipState other = known == null ? null : membership().applyAsSecondRelease(block.header());
         boolean isInDoubt = other != null && !other.hash().equals(next.hash());
         var execution = new BlockExecution(state, block, parallel, feedDigests);
-        execution.apply();
+        execution.apply(before.commit().timeMillis());
         if (isInDoubt) {
             // A bank cannot be taken out of the state again, so the results tell first whether one has joined.
             TreeRoot names = State.namesOf(next.roster());

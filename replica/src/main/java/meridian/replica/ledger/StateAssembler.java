@@ -3,6 +3,8 @@ package meridian.replica.ledger;
 import java.util.Arrays;
 import java.util.List;
 import meridian.protocol.proof.StateSummary;
+import meridian.protocol.proof.WindowSummary;
+import meridian.replica.ledger.rules.CreditWindow;
 import meridian.replica.ledger.rules.Table;
 import meridian.replica.ledger.tree.RecordTree;
 
@@ -47,11 +49,16 @@ public final class StateAssembler {
         }
         for (Table table : Table.values()) trees.get(table.ordinal()).finishLoading(manifest.chunking(table));
         StateSummary summary = manifest.summary();
+        WindowSummary open = summary.window();
+        var window =
+                open == null ? CreditWindow.Values.UNOPENED : new CreditWindow.Values(open.floor(), open.clockMillis());
         var state = new State(
                 table -> trees.get(table.ordinal()),
                 manifest.banks(),
                 manifest.membership(),
-                new State.Counters(summary.supply(), summary.day(), summary.operationCount(), summary.batchCount()));
+                new State.Counters(
+                        summary.supply(), summary.day(), summary.operationCount(), summary.batchCount(), window),
+                parallel::secret);
         var ledger = new Ledger(state, manifest.commit(), manifest.history(), parallel);
         if (!ledger.checkStateRoot()) throw new IllegalStateException("checked chunks gave another state root");
         return ledger;

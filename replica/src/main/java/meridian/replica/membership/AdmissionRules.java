@@ -70,7 +70,18 @@ final class AdmissionRules {
     }
 
     static Roster withQuotas(Draft draft, Bank bank, Quotas quotas) {
-        return bounded(draft, draft.roster.with(bank.with(bank.charter().with(quotas))));
+        require(
+                quotas.credits() == Quotas.USUAL_CREDITS || draft.hasVersion5(),
+                "a quota of recent credits needs version 5 of the rules");
+        Roster changed = draft.roster.with(bank.with(bank.charter().with(quotas)));
+        long credits = changed.banks().stream()
+                .mapToLong(each -> changed.quotasOf(each.index()).credits())
+                .sum();
+        require(
+                credits <= Quotas.MOST_OWN_CREDITS,
+                "banks' own quotas can come to at most " + Quotas.MOST_OWN_CREDITS
+                        + " recent credits, or no snapshot could hold the state");
+        return bounded(draft, changed);
     }
 
     static Roster withNodes(Draft draft, Roster roster, List<NodeDescription> nodes, int bank) {

@@ -10,6 +10,7 @@ import meridian.protocol.agent.AgentRecords;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.committee.Member;
 import meridian.protocol.crypto.SigningDomain;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.roster.Bank;
@@ -73,6 +74,10 @@ final class Draft {
 
     boolean hasVersion4() {
         return FourthRules.holdUnder(rules.at(now.height()));
+    }
+
+    boolean hasVersion5() {
+        return FifthRules.holdUnder(rules.at(now.height()));
     }
 
     /// Nothing is charged under version 1, so there it is never used up.

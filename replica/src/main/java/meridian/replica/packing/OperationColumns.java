@@ -19,10 +19,14 @@ final class OperationColumns {
     private final Column payeeBanks = new Column();
     private final Column payees = new Column();
     private final Column amounts = new Column();
+    private final Column seens = new Column();
+    private final Column branches = new Column();
     private final Column restLengths = new Column();
     private int head = PLAIN_TRANSFER;
     private long idHigh;
     private long idLow;
+    private long seen;
+    private long branch;
 
     void write(BitWriter out, byte[] packed) {
         for (var operation = new OperationCursor(0, packed); operation.next(); ) {
@@ -41,6 +45,13 @@ final class OperationColumns {
             }
             if (head == PLAIN_TRANSFER) continue;
             int rest = operation.start() + (isTransfer() ? Operations.TRANSFER_BYTES : Operations.MIN_BYTES);
+            if (operation.isChecked()) {
+                seens.write(out, operation.seen() ^ seen);
+                branches.write(out, operation.branch() ^ branch);
+                seen = operation.seen();
+                branch = operation.branch();
+                rest += 2 * Long.BYTES;
+            }
             restLengths.write(out, operation.end() - rest);
             out.raw(packed, rest, operation.end());
         }
@@ -60,12 +71,17 @@ final class OperationColumns {
                 packed.i64(AccountId.key(payeeBanks.readCount(in, AccountId.MAX_BANK), payees.read(in)));
                 packed.i64(amounts.read(in));
             }
+            if (Operations.isChecked(head)) {
+                seen ^= seens.read(in);
+                branch ^= branches.read(in);
+                packed.i64(seen).i64(branch);
+            }
             if (head != PLAIN_TRANSFER) packed.raw(in.raw(restLengths.readCount(in, Operations.MAX_BYTES)));
         }
         return packed.toBytes();
     }
 
     private boolean isTransfer() {
-        return (head & KIND_MASK) == PLAIN_TRANSFER;
+        return (head & KIND_MASK) == PLAIN_TRANSFER || Operations.isChecked(head);
     }
 }

@@ -328,8 +328,9 @@ public final class Ordering implements Part {
 
     /// By every release that may still run. No other reaches a block that this member votes for.
     private boolean isReadable(Batch batch) {
-        return (standing != null && standing.membership().hasFourthRules())
-                || !Operations.haveLongSeal(batch.operations());
+        if (standing == null || !standing.membership().hasFourthRules())
+            return !Operations.haveLongSeal(batch.operations());
+        return standing.membership().hasFifthRules() || !Operations.haveCheck(batch.operations());
     }
 
     private boolean admit(Pooled pooled, Source source) {

@@ -19,13 +19,16 @@ import meridian.replica.port.Disk;
 public final class ChangesFile implements AutoCloseable {
     private static final int MAGIC_AND_VERSION = 0x4d534301;
     private static final int TABLES = Table.values().length;
-    private static final int HEADER_BYTES = (3 + TABLES) * Integer.BYTES + 2 * Long.BYTES;
+    /// That of a state with the window of version 5. The other has no count for its table.
+    private static final int WITH_CREDITS_MAGIC = 0x4d534302;
+
     private static final int MAX_PATCH_BYTES = 1 << 20;
 
     private final Disk.File file;
     private final long fromHeight;
     private final long height;
     private final int chunkLevel;
+    private final int headerBytes;
     private final int headBytes;
     /// The index of each table's first chunk, and then the number of all chunks.
     private final int[] firstChunks = new int[TABLES + 1];
@@ -38,13 +41,15 @@ public final class ChangesFile implements AutoCloseable {
     ChangesFile(Disk.File file) {
         this.file = file;
         sizeBytes = file.size();
-        ByteBuffer header = read(0, HEADER_BYTES);
-        require(header.getInt() == MAGIC_AND_VERSION, "not a file of changes of a known version");
+        int magic = read(0, Integer.BYTES).getInt();
+        require(magic == MAGIC_AND_VERSION || magic == WITH_CREDITS_MAGIC, "not a file of changes of a known version");
+        headerBytes = headerBytes(magic);
+        ByteBuffer header = read(0, headerBytes).position(Integer.BYTES);
         fromHeight = header.getLong();
         height = header.getLong();
         chunkLevel = header.getInt();
         for (int table = 0; table < TABLES; table++) {
-            int chunks = header.getInt();
+            int chunks = table < tablesIn(magic) ? header.getInt() : 0;
             require(chunks >= 0 && chunks <= Manifest.MAX_CHUNKS, "it has too many chunks");
             firstChunks[table + 1] = firstChunks[table] + chunks;
         }
@@ -57,14 +62,12 @@ public final class ChangesFile implements AutoCloseable {
     static ChangesFile create(
             Disk.File file, long fromHeight, FollowMessage.Manifest head, Manifest manifest, List<byte[]> patches) {
         byte[] encoded = head.encoded();
-        var out = new Writer()
-                .u32(MAGIC_AND_VERSION)
-                .u64(fromHeight)
-                .u64(manifest.height())
-                .u32(manifest.chunkLevel());
-        for (Table table : Table.values()) out.u32(manifest.chunking(table).chunks());
+        int magic = manifest.summary().window() == null ? MAGIC_AND_VERSION : WITH_CREDITS_MAGIC;
+        var out = new Writer().u32(magic).u64(fromHeight).u64(manifest.height()).u32(manifest.chunkLevel());
+        for (Table table : List.of(Table.values()).subList(0, tablesIn(magic)))
+            out.u32(manifest.chunking(table).chunks());
         out.u32(encoded.length).raw(encoded);
-        long offset = HEADER_BYTES + encoded.length + (patches.size() + 1L) * Long.BYTES;
+        long offset = headerBytes(magic) + encoded.length + (patches.size() + 1L) * Long.BYTES;
         out.u64(offset);
         for (byte[] patch : patches) {
             offset += patch.length;
@@ -109,7 +112,7 @@ public final class ChangesFile implements AutoCloseable {
 
     /// @throws MalformedException if it cannot be read
     FollowMessage.Manifest head() {
-        var head = Reader.decode(read(HEADER_BYTES, headBytes).array(), FollowMessage.Manifest::read);
+        var head = Reader.decode(read(headerBytes, headBytes).array(), FollowMessage.Manifest::read);
         require(head.height() == height, "its manifest is of another height");
         return head;
     }
@@ -141,7 +144,15 @@ public final class ChangesFile implements AutoCloseable {
 
     /// Where the offset of a chunk's patch is written.
     private long entryOf(int index) {
-        return HEADER_BYTES + headBytes + (long) index * Long.BYTES;
+        return headerBytes + headBytes + (long) index * Long.BYTES;
+    }
+
+    private static int tablesIn(int magic) {
+        return magic == WITH_CREDITS_MAGIC ? TABLES : Table.CREDITS.ordinal();
+    }
+
+    private static int headerBytes(int magic) {
+        return (3 + tablesIn(magic)) * Integer.BYTES + 2 * Long.BYTES;
     }
 
     private ByteBuffer read(long offset, int bytes) {

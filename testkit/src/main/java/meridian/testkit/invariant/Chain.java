@@ -63,6 +63,7 @@ public final class Chain {
     private final Map<Integer, Head> heads = new HashMap<>();
     private final Map<AccountId, TreeMap<Long, Optional<AccountState>>> history = new HashMap<>();
     private final Map<Kind, Long> applied = new EnumMap<>(Kind.class);
+    private final Map<Outcome, Long> outcomeCounts = new EnumMap<>(Outcome.class);
     private final List<Enactment.Deed> deeds = new ArrayList<>();
     private Runnable rosterChanged = () -> {};
     private long sumOfBalances;
@@ -127,6 +128,10 @@ public final class Chain {
     /// How many operations of this kind have taken effect.
     public long applied(Kind kind) {
         return applied.getOrDefault(kind, 0L);
+    }
+
+    public long count(Outcome outcome) {
+        return outcomeCounts.getOrDefault(outcome, 0L);
     }
 
     /// Every act that has taken effect. The ledger itself lists only the latest.
@@ -224,6 +229,7 @@ public final class Chain {
         for (int i = 0; i < unpacked.size(); i++) {
             placed.accept(batch.bank(), new Placement(unpacked.get(i), outcomes.get(i), block.height(), soFar.size()));
             soFar.add(outcomes.get(i));
+            outcomeCounts.merge(outcomes.get(i), 1L, Long::sum);
             if (outcomes.get(i) == Outcome.APPLIED)
                 applied.merge(unpacked.get(i).kind(), 1L, Long::sum);
         }
@@ -259,6 +265,7 @@ public final class Chain {
                 summary.supply() == sumOfBalances && model.supply() == sumOfBalances,
                 () -> "the balances at height " + height() + " add up to " + sumOfBalances + ", not "
                         + summary.supply());
+        RIGHT_RESULTS.require(model.window().agreesWith(ledger), () -> "the window is " + summary.window());
         RIGHT_RESULTS.require(
                 summary.day() == model.day(), () -> "the day is " + summary.day() + ", not " + model.day());
     }

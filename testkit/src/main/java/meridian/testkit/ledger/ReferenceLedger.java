@@ -55,6 +55,7 @@ public final class ReferenceLedger {
     private final Set<Reference> settled = new HashSet<>();
     private final Set<Integer> closers = new HashSet<>();
     private final List<Posting> postings = new ArrayList<>();
+    private final ReferenceWindow window = new ReferenceWindow();
     private Roster roster;
     private boolean isFirstVersion;
     private boolean guardsMoney;
@@ -77,6 +78,11 @@ public final class ReferenceLedger {
         isFirstVersion = state.rules().at(height) == 1;
         guardsMoney = state.guardsMoneyAt(height);
         rulesVersion = state.rules().at(height);
+        window.govern(state.fifth(), height);
+    }
+
+    public ReferenceWindow window() {
+        return window;
     }
 
     /// The outcomes of one applied batch, in a block of that time.
@@ -86,7 +92,7 @@ public final class ReferenceLedger {
         for (Operation operation : operations) {
             group.add(operation);
             if (operation instanceof Operation.Transfer transfer && transfer.linked()) continue;
-            if (group.size() == 1) outcomes.add(apply(bank, operation, timeMs));
+            if (group.size() == 1) outcomes.add(applyAlone(bank, operation, timeMs));
             else outcomes.addAll(allOrNone(bank, group, timeMs));
             group.clear();
         }
@@ -95,6 +101,7 @@ public final class ReferenceLedger {
 
     /// Ends a block, and returns the holds that expired in it, the earliest first.
     public List<Operation.Hold> endBlock(long timeMs) {
+        window.endBlock(timeMs);
         var expired = holds.values().stream()
                 .filter(hold -> hold.expiresMs() < timeMs)
                 .sorted(Comparator.comparingLong(Operation.Hold::expiresMs))
@@ -181,6 +188,13 @@ public final class ReferenceLedger {
             return outcomes;
         }
         return group.stream().map(_ -> Outcome.APPLIED).toList();
+    }
+
+    private Outcome applyAlone(int bank, Operation operation, long timeMs) {
+        if (!(operation instanceof Operation.Transfer t)) return apply(bank, operation, timeMs);
+        return orElse(
+                refusal(t.from(), t.to(), t.amount(), t.deadlineMs() < timeMs).or(() -> window.admit(t, roster)),
+                () -> move(t.from(), t.to(), t.amount()));
     }
 
     private Outcome apply(int bank, Operation operation, long timeMs) {

@@ -37,7 +37,7 @@ import meridian.protocol.genesis.BankSecrets;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.genesis.NodeDescription;
 import meridian.protocol.operation.Operation;
-import meridian.protocol.operation.Operations;
+import meridian.protocol.operation.OperationsBuilder;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.proof.Handover;
 import meridian.protocol.proof.Outcomes;
@@ -154,7 +154,9 @@ public final class Workbench {
     }
 
     public Batch batch(int bank, List<? extends Operation> operations) {
-        return batch(bank, Operations.pack(bank, operations), operations.size());
+        var packed = new OperationsBuilder(bank, operations.size());
+        operations.forEach(packed::addSealed);
+        return batch(bank, packed.bytes(), operations.size());
     }
 
     public Batch opening(int bank) {
@@ -199,6 +201,12 @@ public final class Workbench {
 
     public void switchRules(int version) {
         govern(new Change.SwitchRules(version, ledger.height() + 2));
+    }
+
+    /// Executes that block and the switch's own, and certifies the latter.
+    public Handover endEpochBySwitch(int version) {
+        switchRules(version);
+        return endEpochWith(List.of());
     }
 
     /// A second ledger from a snapshot of this one, as a node that restarts has it.
@@ -272,8 +280,12 @@ public final class Workbench {
     }
 
     private Handover endEpochWith(Bytes act) {
-        var handover = Handover.of(
-                certify(ledger.execute(block(List.of(), List.of(act))).commit()));
+        return endEpochWith(List.of(act));
+    }
+
+    private Handover endEpochWith(List<Bytes> acts) {
+        var handover =
+                Handover.of(certify(ledger.execute(block(List.of(), acts)).commit()));
         committees.add(handover.next());
         return handover;
     }

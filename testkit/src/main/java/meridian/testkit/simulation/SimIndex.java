@@ -93,7 +93,7 @@ final class SimIndex implements GatewayStore {
         if (damaged) throw new DamagedIndexException("a checksum does not match", null);
         Row row = rows.get(new UUID(idHigh, idLow));
         if (row == null) return null;
-        boolean same = Arrays.equals(row.packed, 0, row.packed.length, packed, start, end);
+        boolean same = Operations.areSame(row.packed, 0, row.packed.length, packed, start, end);
         Kind kind = Operations.unpack(bank, row.packed).getFirst().kind();
         return new Entry(row.outcome, kind, row.height, row.index, same);
     }

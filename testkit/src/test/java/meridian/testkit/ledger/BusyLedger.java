@@ -1,6 +1,7 @@
 package meridian.testkit.ledger;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -13,6 +14,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import meridian.protocol.act.Change;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
@@ -29,6 +31,7 @@ import meridian.replica.ledger.ExecutedBlock;
 import meridian.replica.ledger.Ledger;
 import meridian.replica.ledger.OpeningBalances;
 import meridian.replica.ledger.Parallel;
+import meridian.replica.membership.MembershipState;
 
 /// A small ledger under random traffic, which compares every outcome and expiry with the reference model.
 final class BusyLedger {
@@ -48,6 +51,7 @@ final class BusyLedger {
     private final long seed;
     private final SplittableRandom random;
     private final RandomOperations traffic;
+    private final RandomCredits credits;
     private int payingBanks = BANKS;
 
     BusyLedger(long seed) {
@@ -67,6 +71,7 @@ final class BusyLedger {
         }
         model = new ReferenceLedger(opening, ledger().roster(), rulesVersion, bench.domain());
         traffic = new RandomOperations(random, BANKS, ACCOUNTS_PER_BANK, 200, model::day, bench::signed);
+        credits = new RandomCredits(random, BANKS, ACCOUNTS_PER_BANK);
         blocks.add(bench.openings());
     }
 
@@ -94,7 +99,15 @@ final class BusyLedger {
 
     /// Has the banks switch to the latest rules a few blocks from now.
     BusyLedger switchRules() {
-        blocks.add(bench.govern(new Change.SwitchRules(Genesis.LATEST_RULES, ledger().height() + 3)));
+        return switchRules(Genesis.LATEST_RULES);
+    }
+
+    BusyLedger switchRules(int version) {
+        return govern(new Change.SwitchRules(version, ledger().height() + 3));
+    }
+
+    BusyLedger govern(Change change) {
+        blocks.add(bench.govern(change));
         model.endBlock(bench.timeMs());
         return this;
     }
@@ -155,6 +168,7 @@ final class BusyLedger {
                 new HashSet<>(executed.results().feeds().effects().expired()),
                 where);
         assertEquals(model.supply(), ledger().summary().supply(), where);
+        assertTrue(model.window().agreesWith(ledger()), where);
         assertEquals(model.day(), ledger().summary().day(), where);
         return executed;
     }
@@ -165,6 +179,9 @@ final class BusyLedger {
         var operations = new ArrayList<Operation>();
         int size = 1 + random.nextInt(random.nextInt(10) == 0 ? 120 : 12);
         while (operations.size() < size) operations.addAll(traffic.next(bank, bench.timeMs()));
+        MembershipState state = ledger().membership();
+        for (int left = FifthRules.holdUnder(state.rules().version()) ? size / 2 : 0; left > 0; left--)
+            operations.addAll(credits.next(bank, ledger().height(), state.branch()));
         return bench.batch(bank, operations);
     }
 }

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PackedBlocksTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, Genesis.LATEST_RULES})
+    @ValueSource(ints = {1, Genesis.LATEST_RULES, FifthRules.VERSION})
     void everyKindOfBlockIsPackedAndComesBackByteForByte(int rules) {
         var busy = new BusyLedger(rules, 5).run(150);
         Workbench bench = busy.bench;

@@ -65,6 +65,19 @@ class SpeculationTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void soAreCreditsThatJoinTheWindowOrLeaveIt(boolean keeps) {
+        for (long seed = 1; seed <= 4; seed++) {
+            var busy = seed % 2 == 0
+                    ? new BusyLedger(5, seed)
+                    : new BusyLedger(4, seed).run(10).switchRules(5);
+            busy.run(250);
+            new Pair(busy.bench, BusyLedger.BALANCES, BusyLedger.ACCOUNTS_PER_BANK, seed, keeps)
+                    .run(busy.blocks.stream().map(ExecutedBlock::block).toList(), 30);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void largeBlocksThatShareRootsAreUndoneAndReadOnManyThreads(boolean keeps) {
         var balances = OpeningBalances.generated(BANKS, BANKS * 5_000, 1000);
         var bench = new Workbench(4, BANKS, balances, Parameters.defaults(), Parallel.ONE_THREAD);

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.protocol.act.Change;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.CompactHeader;
@@ -22,9 +23,11 @@ import meridian.protocol.crypto.Merkle;
 import meridian.protocol.evidence.Fork;
 import meridian.protocol.evidence.Misbehaviour;
 import meridian.protocol.evidence.MisbehaviourFile;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.CopyCheck;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Reference;
@@ -69,8 +72,12 @@ final class Vectors {
     private int ids;
 
     private Vectors(List<Charter> charters) {
+        this(Genesis.LATEST_RULES, charters);
+    }
+
+    private Vectors(int rules, List<Charter> charters) {
         var balances = OpeningBalances.generated(charters.size(), 100L * charters.size(), 10_000);
-        bench = new Workbench(Genesis.LATEST_RULES, 1, charters, balances, Parameters.defaults(), Parallel.ONE_THREAD);
+        bench = new Workbench(rules, 1, charters, balances, Parameters.defaults(), Parallel.ONE_THREAD);
     }
 
     /// Those of a ledger with seven governors and five participants, by path.
@@ -114,6 +121,39 @@ final class Vectors {
         for (Bank other : founders.banks().subList(1, 7)) alone = alone.with(other.withStanding(true, false));
         vectors.forgeRestart("restart-by-other-founders", under.apply(alone), List.of(first));
         return vectors.byPath();
+    }
+
+    /// Those of a ledger that switches to version 5 of the rules, and is then restarted.
+    static Map<String, byte[]> withWindow() {
+        var vectors = new Vectors(FifthRules.VERSION - 1, Collections.nCopies(7, Charter.EQUAL));
+        vectors.window();
+        return vectors.byPath();
+    }
+
+    private void window() {
+        handovers.add(bench.endEpochBySwitch(FifthRules.VERSION));
+        bench.execute(List.of(bench.opening(0), bench.opening(2)));
+        var check = new CopyCheck(
+                bench.ledger().height(), bench.ledger().membership().branch(), CopyCheck.Match.HALF);
+        UUID id = id();
+        run("checked", 0, sealed(id, ALICE).checkedBy(check));
+        run("already-credited", 2, sealed(id, new AccountId(2, 1)).checkedBy(check));
+        keep("balance", BOB);
+        bench.govern(new Change.SetQuotas("B001", new Quotas(0, 0, Quotas.USUAL_BYTES, 1)));
+        run(
+                "quota-exceeded",
+                0,
+                sealed(id(), ALICE).checkedBy(new CopyCheck(check.seen(), check.branch(), CopyCheck.Match.EQUAL)));
+        handovers.addAll(bench.restart().handovers());
+        bench.execute(List.of(bench.opening(0)));
+        run("acceptance-too-old", 0, sealed(id(), ALICE).checkedBy(check));
+        forge("hidden-version", "checked", json -> json.remove("rules_version"));
+        forge("hidden-check", "checked", json -> json.remove(List.of("seen", "branch", "match")));
+        forge("match", "checked", json -> json.put("match", "equal"));
+    }
+
+    private Operation.Transfer sealed(UUID id, AccountId payer) {
+        return new Operation.Transfer(id, payer, BOB, 500, bench.timeMs() + 7000, RandomCredits.SEAL, false);
     }
 
     /// By their paths in the folder of vectors.

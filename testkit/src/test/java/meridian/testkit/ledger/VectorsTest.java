@@ -29,7 +29,7 @@ import org.junit.jupiter.api.function.Executable;
 import tools.jackson.databind.JsonNode;
 
 /// The stored vectors stand for files that banks already hold, so a format that changes without a new version fails
-/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of `4` again.
+/// here. Those of a release never change, and `-Dmeridian.writeVectors` writes those of `5` again.
 class VectorsTest {
     private static final Path FOLDER = Path.of("../docs/formats/vectors");
     private static final Path SECOND_FOLDER = FOLDER.resolve("2");
@@ -55,8 +55,14 @@ class VectorsTest {
 
     @Test
     void onlyItsFoundersRestartALedgerAtItsGenesis() throws IOException {
-        Path folder = FOLDER.resolve("4");
-        Map<String, byte[]> fresh = Vectors.restartedAtGenesis();
+        assertVerdicts(new TreeMap<>(Vectors.restartedAtGenesis()));
+        assertVerdicts(storedIn(FOLDER.resolve("4")));
+    }
+
+    @Test
+    void aReceiptOfVersionFiveShowsItsRulesAndItsCheck() throws IOException {
+        Path folder = FOLDER.resolve("5");
+        Map<String, byte[]> fresh = Vectors.withWindow();
         if (Boolean.getBoolean("meridian.writeVectors")) {
             for (var vector : fresh.entrySet()) write(folder.resolve(vector.getKey()), vector.getValue());
         }

@@ -139,6 +139,14 @@ class RefsTest {
         promise(() -> assertEquals("refused", late));
     }
 
+    @Test
+    void butAReceiptOfVersionFiveShowsItsRules() {
+        found(2);
+        Plots.switchRules(consortium, 5);
+        consortium.runFor(ofSeconds(61));
+        assertEquals("refused", verify(proofByShortSeal(3)));
+    }
+
     /// A system's verdict need give nothing else, and a collision takes the square root of the refs that there are.
     @Test
     void theTextOfARefHas200Bits() {

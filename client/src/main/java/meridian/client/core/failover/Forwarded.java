@@ -1,7 +1,6 @@
 package meridian.client.core.failover;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,6 +14,7 @@ import meridian.client.core.write.Admission;
 import meridian.client.core.write.Submission;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.operation.Operations;
 import org.jspecify.annotations.Nullable;
 
 /// The outcomes that a spare has passed on from its writer and that its index may still lack, so that it can use them
@@ -29,7 +29,7 @@ final class Forwarded {
 
     private record Told(Submission answered, int position, Kind kind, int start, int end) {
         boolean isOf(byte[] packed, OperationCursor cursor) {
-            return Arrays.equals(answered.operations(), start, end, packed, cursor.start(), cursor.end());
+            return Operations.areSame(answered.operations(), start, end, packed, cursor.start(), cursor.end());
         }
     }
 

@@ -23,7 +23,7 @@ public record FeedPosition(long height, int index, int restarts) {
         return read(
                 certificates,
                 reading,
-                (page, known) -> new Feed(page.entries(), page.throughHeight(), page.asOf(), known));
+                (page, known) -> new Feed(page.entries(), page.throughHeight(), page.asOf(), known, page.stamp()));
     }
 
     /// The same for a page of any form, which `naming` joins with the number of restarts.

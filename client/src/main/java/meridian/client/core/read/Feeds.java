@@ -58,11 +58,19 @@ public final class Feeds {
         long height = certificate.statement().height();
         return tail(certificate, deadlineNanos)
                 .thenCompose(tail -> tail.beginsBy(from.height())
-                        ? CompletableFuture.completedFuture(
-                                new Feed(ProvenPage.entriesOf(tail, from.height(), from.index()), height, height))
+                        ? CompletableFuture.completedFuture(new Feed(
+                                ProvenPage.entriesOf(tail, from.height(), from.index()),
+                                height,
+                                height,
+                                0,
+                                tail.end().stamp()))
                         : committed(from, tail.start().height(), true, deadlineNanos))
-                .thenApply(page ->
-                        new Feed(page.entries(), page.throughHeight(), floor.give(Math.max(height, page.asOf()))));
+                .thenApply(page -> new Feed(
+                        page.entries(),
+                        page.throughHeight(),
+                        floor.give(Math.max(height, page.asOf())),
+                        0,
+                        page.stamp()));
     }
 
     private CompletableFuture<FeedPage> tail(Certificate<Outcome> certificate, long deadlineNanos) {

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +20,7 @@ import meridian.client.Lookup;
 import meridian.client.ProvenPage;
 import meridian.client.Status;
 import meridian.client.UnavailableException;
+import meridian.client.WindowFacts;
 import meridian.client.core.failover.Guests;
 import meridian.client.core.failover.Spare;
 import meridian.client.core.port.Environment;
@@ -35,6 +37,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.Anchor;
 import meridian.protocol.proof.BankProof;
 import meridian.protocol.proof.FeedPage;
+import meridian.protocol.proof.WindowSummary;
 import org.jspecify.annotations.Nullable;
 
 /// Proven reads that never go backwards. Each holds at or above the [Floor] that it began with, which comes here as
@@ -155,6 +158,23 @@ public final class Reads implements Guests.Lookups {
                 });
     }
 
+    /// The roster is no older than the head.
+    public CompletableFuture<Optional<WindowFacts>> window(long minHeight, long deadlineNanos, Rosters rosters) {
+        return headFrom(floor.leastState(minHeight), deadlineNanos).thenCompose(head -> {
+            WindowSummary window = head.proof.summary().window();
+            if (window == null) return completedFuture(Optional.empty());
+            long height = head.anchor.commit().height();
+            return rosters.from(height, deadlineNanos)
+                    .thenApply(roster -> Optional.of(new WindowFacts(
+                            height,
+                            window.stamp(),
+                            window.floor(),
+                            head.proof.state().credits(),
+                            roster.creditsOf(head.proof.bank()),
+                            head.proof.state().head().sequence())));
+        });
+    }
+
     /// An outcome never changes, so the index answers for it. "Unused" and "pending" need a certified head with no
     /// batch unknown here, and only the writer knows what is on its way.
     @Override
@@ -202,7 +222,8 @@ public final class Reads implements Guests.Lookups {
         long through = page.throughHeight();
         CompletableFuture<Long> known =
                 hasCaller ? reach(Math.max(minHeight, through), deadlineNanos) : completedFuture(certificates.height());
-        return known.thenApply(asOf -> new Feed(page.entries(fromIndex), through, asOf));
+        return known.thenApply(asOf -> new Feed(
+                page.entries(fromIndex), through, asOf, 0, page.page().end().stamp()));
     }
 
     /// No page reaches the loop unless it leads to its anchor: see [Screen].

@@ -10,6 +10,7 @@ import meridian.client.Reasons;
 import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.core.port.GatewayStore;
+import meridian.protocol.chain.BatchHeader;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
@@ -34,6 +35,7 @@ public final class Admission {
     private final GatewayStore store;
     private final Outbox outbox;
     private final Horizon horizon;
+    private final long branch;
 
     private final Submission submission;
     private final @Nullable Denial denial;
@@ -48,6 +50,7 @@ public final class Admission {
         this.store = store;
         outbox = tenure.outbox();
         horizon = tenure.horizon();
+        branch = tenure.openedOn();
 
         this.submission = submission;
         this.denial = denial;
@@ -77,8 +80,11 @@ public final class Admission {
         for (int expected = 0; cursor.next(); position++) {
             if (position >= expected) expected += expect(ahead, ids);
             if (cursor.linked()) admitGroup();
-            else if (!submission.isAnswered(position) && !replay() && !expire() && !yieldsToRival())
-                admitNew(1, cursor.end() - cursor.start());
+            else if (!submission.isAnswered(position)
+                    && !replay()
+                    && !expire()
+                    && !yieldsToRival()
+                    && !isOfAnotherBranch()) admitNew(1, cursor.end() - cursor.start());
         }
     }
 
@@ -88,6 +94,14 @@ public final class Admission {
         if (!horizon.hides(cursor.idHigh(), cursor.idLow())) return false;
         if (denial == null) submission.expire(position, Reasons.ID_EXPIRED);
         else submission.answer(position, denial.status(), denial.reason());
+        return true;
+    }
+
+    /// The ledger would decline it, which uses its id up. Before version 5 no member would order its batch.
+    private boolean isOfAnotherBranch() {
+        if (!cursor.isChecked() || denial != null) return false;
+        if (cursor.branch() == branch && branch != BatchHeader.NO_BRANCH) return false;
+        submission.answer(position, Status.PENDING, Reasons.OTHER_BRANCH);
         return true;
     }
 

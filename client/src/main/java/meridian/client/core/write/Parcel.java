@@ -20,6 +20,7 @@ import meridian.protocol.chain.Batch;
 import meridian.protocol.message.Finding.Chain.Link;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
+import meridian.protocol.operation.Operations;
 import meridian.protocol.proof.BatchResult;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,7 @@ final class Parcel {
     }
 
     boolean holds(int slot, byte[] packed, OperationCursor cursor) {
-        return Arrays.equals(operations, offsets[slot], offsets[slot + 1], packed, cursor.start(), cursor.end());
+        return Operations.areSame(operations, offsets[slot], offsets[slot + 1], packed, cursor.start(), cursor.end());
     }
 
     /// An operation's id follows its first byte.

@@ -16,7 +16,6 @@ import meridian.client.Rival;
 import meridian.client.Status;
 import meridian.client.Turn;
 import meridian.protocol.chain.Limits;
-import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.OperationCursor;
 import meridian.protocol.operation.Outcome;
 import meridian.protocol.wire.MalformedException;
@@ -87,7 +86,7 @@ public final class Submission implements Answers {
         int groupStart = 0;
         try {
             for (var cursor = new OperationCursor(0, operations); cursor.next(); count++) {
-                require(groupCount == 0 || cursor.kind() == Kind.TRANSFER, "only transfers can be linked");
+                require(groupCount == 0 || cursor.canBeLinked(), "only transfers can be linked");
                 boolean fits =
                         ++groupCount <= Limits.BATCH_OPERATIONS && cursor.end() - groupStart <= Limits.BATCH_BYTES;
                 require(fits, "a linked group does not fit in one batch");

@@ -95,6 +95,7 @@ public final class Tenure implements BankChain.Listener {
 
     private boolean knowsOfAnother;
     private long branch = BatchHeader.NO_BRANCH;
+    private long openedOn = BatchHeader.NO_BRANCH;
 
     public Tenure(
             Environment environment,
@@ -238,6 +239,11 @@ public final class Tenure implements BankChain.Listener {
         if (!(phase instanceof Opening)) return;
         enter(new Preparing(insists()));
         open();
+    }
+
+    /// The branch that this life's opening names. No batch of this life applies on another.
+    long openedOn() {
+        return openedOn;
     }
 
     /// A writer has answered, and takes this gateway's calls on a new line.
@@ -405,6 +411,7 @@ public final class Tenure implements BankChain.Listener {
     private void open() {
         if (!signer.isAvailable()) return;
         listener.opens();
+        openedOn = branch;
         try {
             phase = new Opening(outbox.open(chain.marker().head().opening(), branch), insists());
         } catch (KeyUnavailableException _) {

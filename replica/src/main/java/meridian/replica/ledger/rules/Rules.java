@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.genesis.NewForms;
 import meridian.protocol.operation.AccountId;
@@ -25,13 +26,19 @@ import meridian.protocol.roster.Quotas;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
 import meridian.replica.ledger.tree.AccountTable;
+import meridian.replica.ledger.tree.CreditTable;
 import meridian.replica.ledger.tree.RecordTree;
 
 /// Applies operations to the state's trees. It reads nothing but them and its arguments.
 public final class Rules {
     /// The little that the rules keep outside their trees, and which trees those were, after one block.
     public record Values(
-            Map<Table, RecordTree> trees, AccountTable held, List<BankState> banks, long supply, long day) {}
+            Map<Table, RecordTree> trees,
+            AccountTable held,
+            List<BankState> banks,
+            long supply,
+            long day,
+            CreditWindow.Values window) {}
 
     private static final int PREFETCHED_OPERATIONS = 128;
 
@@ -41,19 +48,27 @@ public final class Rules {
     private final Allowances allowances;
     private final AccountTable balances;
     private final Accounts accounts;
+    private final CreditWindow window;
     private final Transfers transfers;
     private final Holds holds;
     private final Approvals approvals;
     private final Funding funding;
     private final BusinessDay businessDay;
 
-    public Rules(Function<Table, RecordTree> treeOf, Banks banks, long supply, long day) {
+    public Rules(
+            Function<Table, RecordTree> treeOf,
+            Banks banks,
+            long supply,
+            long day,
+            CreditWindow.Values credits,
+            LongSupplier secret) {
         for (Table table : Table.values()) trees.put(table, treeOf.apply(table));
         this.banks = banks;
         allowances = new Allowances(banks);
         balances = new AccountTable(tree(Table.ACCOUNTS));
         accounts = new Accounts(balances, new AccountTable(tree(Table.HELD)), allowances, postings);
-        transfers = new Transfers(accounts, postings);
+        window = new CreditWindow(tree(Table.CREDITS), banks, credits, secret);
+        transfers = new Transfers(accounts, postings, window);
         holds = new Holds(tree(Table.HOLDS), accounts, transfers, postings);
         approvals = new Approvals(tree(Table.APPROVALS), allowances);
         funding = new Funding(approvals, tree(Table.SETTLEMENTS), accounts, supply);
@@ -63,6 +78,10 @@ public final class Rules {
     /// It may be another after [#endBlock].
     public RecordTree tree(Table table) {
         return Objects.requireNonNull(trees.get(table));
+    }
+
+    public CreditWindow window() {
+        return window;
     }
 
     /// Makes room for the banks that have joined.
@@ -131,6 +150,7 @@ public final class Rules {
         List<Effects.ExpiredHold> expired = holds.expire(law.timeMs());
         holds.shortenOverlong(law);
         approvals.lapse(law.timeMs());
+        window.endBlock();
         RecordTree held = law.isFirstVersion() ? null : accounts.compactHeld(holds.count());
         if (held != null) trees.put(Table.HELD, held);
         Effects effects = postings.effects(expired, businessDay.closeIfDue(law));
@@ -140,7 +160,11 @@ public final class Rules {
     /// How large the state can grow under this roster's quotas, from version 2 of the rules.
     ///
     /// @param addsExcess whether what a bank has above its quota comes on top, as from version 4
-    public StateBound bound(Roster roster, boolean addsExcess) {
+    /// @param hasWindow whether version 5 holds, or is enacted
+    public StateBound bound(Roster roster, boolean addsExcess, boolean hasWindow) {
+        long credits = 0;
+        for (int bank = 0; hasWindow && bank < banks.size(); bank++)
+            credits += Math.max(roster.creditsOf(bank), banks.get(bank).credits());
         long allAccounts = roster.allAccounts();
         long allHolds = roster.allHolds();
         for (int bank = 0; addsExcess && bank < banks.size(); bank++) {
@@ -152,7 +176,10 @@ public final class Rules {
         return new StateBound(
                 accounts.count() + newAccounts,
                 Math.max(holds.count(), allHolds),
-                Math.max(tree(Table.SETTLEMENTS).size(), roster.parameters().get(Parameter.FUNDING_REFERENCES)));
+                Math.max(tree(Table.SETTLEMENTS).size(), roster.parameters().get(Parameter.FUNDING_REFERENCES)),
+                Math.max(
+                        credits,
+                        (tree(Table.CREDITS).size() - StateBound.PART_FULL_RECORDS) * (long) CreditTable.SLOTS));
     }
 
     public long supply() {
@@ -164,7 +191,7 @@ public final class Rules {
     }
 
     public Values values() {
-        return new Values(new EnumMap<>(trees), accounts.held(), banks.all(), supply(), day());
+        return new Values(new EnumMap<>(trees), accounts.held(), banks.all(), supply(), day(), window.values());
     }
 
     /// Goes back to these values, and to the savepoint that each of their trees took last.
@@ -176,6 +203,7 @@ public final class Rules {
         allowances.recount();
         funding.restore(earlier.supply());
         businessDay.restore(earlier.day());
+        window.restore(earlier.window());
     }
 
     /// Proves from the settled trees, to which the values and the summary must belong.
@@ -190,7 +218,10 @@ public final class Rules {
 
     private Outcome apply(OperationCursor operation, long ownHint, long otherHint, Law law) {
         return switch (operation.kind()) {
-            case TRANSFER -> transfers.apply(operation, ownHint, otherHint, law);
+            case TRANSFER ->
+                operation.hasLongSeal()
+                        ? transfers.applySealed(operation, ownHint, otherHint, law)
+                        : transfers.apply(operation, ownHint, otherHint, law);
             case CANCEL -> Outcome.CANCELLED;
             case OPEN -> accounts.open(operation.accountKey(), law);
             case FREEZE -> accounts.setFrozen(operation.accountKey(), true);

@@ -1,5 +1,7 @@
 package meridian.replica.ledger.rules;
 
+import java.util.stream.IntStream;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.proof.AccountLeaf;
 import meridian.protocol.roster.Parameter;
@@ -8,7 +10,13 @@ import meridian.protocol.roster.Roster;
 
 /// The most that banks can put into the state without the consortium's consent, and the heap that holds it. The bytes
 /// are those of the worst choice of account numbers and references, with compact object headers.
-public record StateBound(long accounts, long holds, long fundingReferences) {
+public record StateBound(long accounts, long holds, long fundingReferences, long credits) {
+    /// The window's oldest and its newest.
+    static final int PART_FULL_RECORDS = 2;
+
+    /// A slot with its share of the hashes, the index and the queue.
+    private static final long CREDIT_BYTES = 54;
+
     /// A leaf with its hashes and its place in the directory.
     private static final long LEAF_BYTES = AccountLeaf.BYTES + 72;
     /// Two records with their hashes, and the indexes by id and by expiry.
@@ -28,7 +36,12 @@ public record StateBound(long accounts, long holds, long fundingReferences) {
         return new StateBound(
                 genesis.opening().accounts() + genesis.roster().allAccounts(),
                 genesis.roster().allHolds(),
-                parameters.get(Parameter.FUNDING_REFERENCES));
+                parameters.get(Parameter.FUNDING_REFERENCES),
+                FifthRules.holdUnder(genesis.rulesVersion())
+                        ? IntStream.range(0, genesis.founders().size())
+                                .mapToLong(genesis.roster()::creditsOf)
+                                .sum()
+                        : 0);
     }
 
     public long accountLeaves() {
@@ -44,6 +57,7 @@ public record StateBound(long accounts, long holds, long fundingReferences) {
                 + holds * HOLD_BYTES
                 + Approvals.MAX * APPROVAL_BYTES
                 + fundingReferences * REFERENCE_BYTES
+                + credits * CREDIT_BYTES
                 + MEMBERSHIP_BYTES;
     }
 

@@ -11,8 +11,10 @@ import meridian.protocol.operation.Outcome;
 final class Transfers {
     private final Accounts accounts;
     private final Postings postings;
+    private final CreditWindow window;
 
-    Transfers(Accounts accounts, Postings postings) {
+    Transfers(Accounts accounts, Postings postings, CreditWindow window) {
+        this.window = window;
         this.accounts = accounts;
         this.postings = postings;
     }
@@ -31,10 +33,22 @@ final class Transfers {
     Outcome apply(OperationCursor transfer, long payerHint, long payeeHint, Law law) {
         long payer = accounts.find(transfer.accountKey(), payerHint);
         long payee = accounts.find(transfer.counterpartyKey(), payeeHint);
+        return settle(check(transfer, payer, payee, law), payer, payee, transfer.amount());
+    }
+
+    /// The same for one with a long seal, outside any linked group.
+    Outcome applySealed(OperationCursor transfer, long payerHint, long payeeHint, Law law) {
+        long payer = accounts.find(transfer.accountKey(), payerHint);
+        long payee = accounts.find(transfer.counterpartyKey(), payeeHint);
         Outcome outcome = check(transfer, payer, payee, law);
+        return settle(
+                outcome == Outcome.APPLIED ? window.admit(transfer, law) : outcome, payer, payee, transfer.amount());
+    }
+
+    private Outcome settle(Outcome outcome, long payer, long payee, long amount) {
         if (outcome == Outcome.APPLIED) {
-            accounts.post(payer, -transfer.amount());
-            accounts.post(payee, transfer.amount());
+            accounts.post(payer, -amount);
+            accounts.post(payee, amount);
         }
         return outcome;
     }

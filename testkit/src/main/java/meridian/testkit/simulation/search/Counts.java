@@ -45,6 +45,9 @@ public record Counts(Map<Measure, Long> values) {
         LOCKED_ANSWERS(Long::sum),
         FALL_BACKS(Long::sum),
         OPERATIONS(Long::sum),
+        /// In the plot of the window.
+        COPIES_DECLINED(Long::sum),
+        ACCEPTANCES_TOO_OLD(Long::sum),
         EPOCH_CHANGES(Long::sum),
         SWAPS(Long::sum),
         /// Those among them that only spread the seats.

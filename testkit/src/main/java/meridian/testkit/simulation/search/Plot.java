@@ -25,7 +25,8 @@ public enum Plot {
     /// The switch to version 5 of the rules.
     FIFTH,
     /// A ceremony under that version.
-    BRANCHES;
+    BRANCHES,
+    WINDOW;
 
     /// Runs a seed to its end.
     ///
@@ -59,6 +60,10 @@ public enum Plot {
             case UPGRADE, SWITCH, FIFTH -> {
                 var run = new UpgradeRun(
                         seed, this == UPGRADE ? Switch.THIRD : this == SWITCH ? Switch.FOURTH : Switch.FIFTH);
+                yield explaining(seed, run.consortium(), run::play);
+            }
+            case WINDOW -> {
+                var run = new WindowRun(seed);
                 yield explaining(seed, run.consortium(), run::play);
             }
             case SEATS -> {

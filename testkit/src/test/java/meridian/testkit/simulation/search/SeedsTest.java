@@ -44,6 +44,7 @@ class SeedsTest {
         assertEquals(SHARE, result.passed().get(Measure.SEEDS));
         assertLongEnough(result.passed());
         assertTrue(result.passed().get(Measure.OFFERS_PAID) > 0, "banks would also agree if no offer were paid");
+        assertTrue(result.passed().get(Measure.COPIES_DECLINED) > 0);
     }
 
     @ParameterizedTest
