@@ -60,7 +60,12 @@ public final class Consensus {
 
     /// The guard has entered this epoch.
     public Consensus(
-            SigningDomain domain, Committee committee, SigningGuard guard, BlockTree tree, Surroundings around) {
+            SigningDomain domain,
+            Committee committee,
+            SigningGuard guard,
+            BlockTree tree,
+            WindowPace pace,
+            Surroundings around) {
         this.domain = domain;
         this.committee = committee;
         this.guard = guard;
@@ -68,7 +73,7 @@ public final class Consensus {
         this.around = around;
         finalizer = new Finalizer(tree, guard, around);
         readings = new Readings(domain, committee, guard);
-        voter = new Voter(domain, committee, guard, tree, finalizer, readings, around);
+        voter = new Voter(domain, committee, guard, tree, finalizer, readings, pace, around);
         pacemaker = new Pacemaker(domain, committee, guard, tree, around, this::moveOn);
         inheritance = new Inheritance(committee, tree);
     }

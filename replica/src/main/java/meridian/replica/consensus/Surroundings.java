@@ -17,6 +17,8 @@ public interface Surroundings {
 
     long wallMillis();
 
+    long nanoTime();
+
     /// [Consensus#advance] may now have something to do, or this node something to propose.
     void changed();
 

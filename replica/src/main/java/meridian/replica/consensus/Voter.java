@@ -6,6 +6,7 @@ import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.Limits;
 import meridian.protocol.chain.Opening;
+import meridian.protocol.chain.WindowClock;
 import meridian.protocol.committee.Committee;
 import meridian.protocol.crypto.Signature;
 import meridian.protocol.crypto.SigningDomain;
@@ -34,6 +35,7 @@ final class Voter {
     private final BlockTree tree;
     private final Finalizer finalizer;
     private final Readings readings;
+    private final WindowPace pace;
     private final Surroundings around;
     private final Inheritance inheritance;
     private final NavigableMap<Rank, Tally<Vote>> notarizations = new TreeMap<>();
@@ -52,7 +54,9 @@ final class Voter {
             BlockTree tree,
             Finalizer finalizer,
             Readings readings,
+            WindowPace pace,
             Surroundings around) {
+        this.pace = pace;
         this.domain = domain;
         this.committee = committee;
         this.guard = guard;
@@ -80,14 +84,20 @@ final class Voter {
         long parentTimeMillis = path.root().timeMillis();
         long uncertifiedBytes = tree.uncertifiedBytes(path.root().block());
         long lastWithRoom = path.lastHeightWithRoom();
+        long parentReading = pace.rootReading();
+        long nowNanos = around.nanoTime();
         Link backed = null;
         for (Link link : path.links()) {
             if (link.height() > tree.certifiedHeight()) uncertifiedBytes += link.sizeBytes();
+            long reading = parentReading + WindowClock.step(parentTimeMillis, link.header.timeMillis());
+            if (link.kept) pace.learn(reading, nowNanos);
+            else if (BlockTree.beginsView(link.header)) pace.learn(parentReading, nowNanos);
             Signature propose = link.kept ? null : link.signature;
             if (propose != null
                     && fits(link, uncertifiedBytes)
                     && (link.height() <= lastWithRoom || link.sizeBytes() == 0)
                     && isTimely(link, parentTimeMillis, around.wallMillis())
+                    && pace.allows(reading, nowNanos)
                     && inherit(path, link.header)
                     && guard.notarize(
                             link.whole(),
@@ -96,7 +106,9 @@ final class Voter {
                             this::cast)) {
                 link.kept = true;
                 backed = link;
+                pace.backed(parentReading, reading);
             }
+            parentReading = reading;
             parentTimeMillis = link.header.timeMillis();
         }
         if (backed != null)

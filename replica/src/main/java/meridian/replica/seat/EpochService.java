@@ -110,7 +110,8 @@ final class EpochService {
         feed.reach().seated(seat.epoch(), () -> guard.backedHeight(seat.epoch()));
         tellReach(standing);
         tree = new BlockTree(node.batches(), standing.asRoot(), node.timing().millis(Span.FAR_BEHIND));
-        consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, new Around());
+        consensus = new Consensus(seat.domain(), seat.committee(), guard, tree, node.windowPace(), new Around());
+        followWindow(standing);
         pace = node.pace();
         pace.inherit(pace.windowBytes()); // The blocks that it was timing are void.
         stride = new LockStride<>(node.timing(), seat.committee().size(), seat.now());
@@ -301,6 +302,16 @@ final class EpochService {
 
     void restored(Standing standing) {
         consensus.restored(standing.asRoot());
+        followWindow(standing);
+    }
+
+    private void followWindow(Standing root) {
+        node.windowPace()
+                .follow(
+                        root.height(),
+                        root.commit().timeMillis(),
+                        root.membership().hasFifthRules(),
+                        seat.now());
     }
 
     void executed(Standing standing, BlockHeader block, Waste waste, Supplier<List<BatchProof>> results) {
@@ -317,6 +328,7 @@ final class EpochService {
         if (!standing.roster().banks().equals(before.banks())
                 || !standing.roster().parameters().equals(before.parameters())) termsChangedNanos = nowNanos;
         consensus.executed(standing.asRoot(), block);
+        followWindow(standing);
         rejoining.executed(block);
         heartbeats.executed(block);
         boolean termsJustChanged = termsChangedNanos != null
@@ -406,6 +418,11 @@ final class EpochService {
         @Override
         public long wallMillis() {
             return seat.wallMillis();
+        }
+
+        @Override
+        public long nanoTime() {
+            return seat.now();
         }
 
         @Override

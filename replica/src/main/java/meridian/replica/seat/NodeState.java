@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Doubt;
+import meridian.replica.consensus.WindowPace;
 import meridian.replica.flow.Load;
 import meridian.replica.flow.LogShares;
 import meridian.replica.flow.Pace;
@@ -33,6 +34,7 @@ record NodeState(
         ActPool acts,
         Load load,
         Pace pace,
+        WindowPace windowPace,
         Timeouts timeouts,
         Patience patience,
         Silence silence,
@@ -56,6 +58,7 @@ record NodeState(
                 new ActPool(),
                 load,
                 new Pace(timing),
+                new WindowPace(),
                 timeouts,
                 new Patience(timing, timeouts, batches, shares),
                 new Silence(timing),

@@ -131,8 +131,8 @@ final class Proposer {
             return;
         }
         int next = watch.nextProposer();
-        Block block =
-                consensus.propose(Math.max(path.timeMillis(), timeToStampMillis()), batches, acts, next, nowNanos);
+        long timeMillis = node.windowPace().timeAfter(path, timeToStampMillis(), nowNanos);
+        Block block = consensus.propose(timeMillis, batches, acts, next, nowNanos);
         pace.proposed(block.height(), batches.size(), block.sizeBytes(), budgetBytes, nowNanos);
         proposedNanos = nowNanos;
 
@@ -149,7 +149,8 @@ final class Proposer {
         List<Batch> batches = select(new Heads(end.heads()), inFlight, nowNanos);
         if (batches.isEmpty()) return null;
         var start = ChainEnd.ofEpoch(end.roster().committee(), end.commit().block());
-        long timeMillis = Math.max(end.commit().timeMillis(), timeToStampMillis());
+        long timeMillis = node.windowPace()
+                .timeAfter(new Path(end.asRoot(), List.of(), true, List.of(), null), timeToStampMillis(), nowNanos);
         return start.childBlock(timeMillis, batches, List.of(), start.proposer(), null);
     }
 

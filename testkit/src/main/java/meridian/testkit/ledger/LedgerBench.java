@@ -17,6 +17,7 @@ import meridian.node.platform.SharedWork;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
 import meridian.protocol.chain.Limits;
+import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operations;
 import meridian.protocol.operation.Outcome;
@@ -66,6 +67,9 @@ public final class LedgerBench implements Subcommand {
     @Option(names = "--transfers", description = "Transfers for each size of block. Default: ${DEFAULT-VALUE}.")
     int transfers = 6_000_000;
 
+    @Option(names = "--rules", description = "The version of the ledger's rules. Default: ${DEFAULT-VALUE}.")
+    int rules = Genesis.LATEST_RULES;
+
     @Override
     public Integer call() {
         if (accounts < BenchBlocks.BANKS || sizes.stream().anyMatch(size -> size < 1 || size > MAX_BLOCK)) {
@@ -101,13 +105,13 @@ public final class LedgerBench implements Subcommand {
         return blocks.transfers(bench, Math.clamp(transfers / size, 3, MAX_BLOCKS), size);
     }
 
-    private static Workbench open(OpeningBalances balances) {
+    private Workbench open(OpeningBalances balances) {
         long heapBefore = heapBytes();
         long start = System.nanoTime();
         // One bank opens all the new accounts.
         var parameters = Parameters.defaults()
                 .with(Parameter.NEW_ACCOUNTS, (long) BenchBlocks.BANKS * OPENING_BLOCKS * SMALL_BLOCK);
-        var bench = new Workbench(1, BenchBlocks.BANKS, balances, parameters, CORES);
+        var bench = new Workbench(rules, 1, BenchBlocks.BANKS, balances, parameters, CORES);
         report("open from the genesis: %.2f s", (System.nanoTime() - start) / 1e9);
         report("memory: %.0f MB", (heapBytes() - heapBefore) / 1e6);
         return bench;
@@ -214,13 +218,13 @@ public final class LedgerBench implements Subcommand {
                 .toNanos();
     }
 
-    private static long heapBytes() {
+    static long heapBytes() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     @SuppressWarnings("AnnotateFormatMethod")
-    private static void report(String format, Object... values) {
+    static void report(String format, Object... values) {
         Terminal.out().println(String.format(Locale.ROOT, format, values));
         Terminal.out().flush();
     }

@@ -1,5 +1,6 @@
 package meridian.testkit.catchup;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static meridian.replica.storage.SnapshotStore.CHANGES_PREFIX;
@@ -14,17 +15,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.protocol.act.Change;
+import meridian.protocol.act.Proposal;
 import meridian.replica.follower.FollowerStatus.Phase;
 import meridian.replica.port.Disk;
 import meridian.replica.storage.SnapshotStore;
+import meridian.testkit.ledger.RandomCredits;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
+import meridian.testkit.simulation.machine.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A ledger that is large beside its traffic stores mostly changes, and losing any of them costs only replay.
 class ChangesTest {
@@ -52,6 +59,46 @@ class ChangesTest {
             assertTrue(replayed <= 2 * WORK / 50 && replayed < sinceWhole / 2, replayed + " of " + sinceWhole);
             assertFalse(store(member).hasMetDamage());
         }
+        awaitCurrent(consortium, ofSeconds(10), consortium.members());
+    }
+
+    /// It loads a snapshot and its changes, or fetches the state from the others.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeComesBackWithTheWindowOfCredits(boolean isWiped) {
+        Consortium consortium = busy(plan());
+        SimNode node = piledUp(consortium);
+        var change = new Change.SwitchRules(5, consortium.height() + 50);
+        var act = consortium.approved(
+                new Proposal(1, Machine.START_MILLIS + consortium.now().toMillis() + 60_000, change),
+                consortium.roster().banks());
+        assertEquals(Optional.empty(), node.replica().membership().submit(act));
+        consortium.await("the switch", () -> consortium.chain().membership().hasFifthRules());
+        var credits = new RandomCredits(consortium.newDice(), 2, 8);
+        for (int i = 0; i < 300; i++) {
+            consortium
+                    .bank(i % 2)
+                    .submit(credits
+                            .next(
+                                    i % 2,
+                                    consortium.height(),
+                                    consortium.chain().membership().branch())
+                            .stream()
+                            .filter(each -> !each.linked())
+                            .toList());
+            consortium.runFor(ofMillis(10));
+        }
+        long height = consortium.height();
+        consortium.await(
+                "new changes",
+                () -> store(node).pile().height() > height && store(node).pile().files() > 0);
+        node.kill();
+        if (isWiped) node.wipe();
+        node.loseOpeningBalances();
+
+        assertEquals(isWiped, loadedAfterStart(consortium, node) <= height);
+        assertFalse(store(node).hasMetDamage());
+        consortium.runFor(ofSeconds(11));
         awaitCurrent(consortium, ofSeconds(10), consortium.members());
     }
 

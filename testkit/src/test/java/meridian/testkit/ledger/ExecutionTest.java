@@ -15,6 +15,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
 import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.Block;
+import meridian.protocol.genesis.FifthRules;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Kind;
 import meridian.protocol.operation.Operation;
@@ -61,6 +62,7 @@ class ExecutionTest {
                 }
             }
         }
+        seen.addAll(new BusyLedger(FifthRules.VERSION, 1).run(200).outcomesSeen);
         // The traffic never repeats an id, and all its banks govern. The simulator's plot `participants`
         // compares the refusal of a participant's vote with the model.
         assertEquals(

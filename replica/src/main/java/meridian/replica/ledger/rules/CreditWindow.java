@@ -18,6 +18,8 @@ public final class CreditWindow {
     /// What a snapshot can hold. Only governors who move large quotas from bank to bank within seconds can reach it.
     public static final long MOST_CREDITS = 2 * Quotas.MOST_OWN_CREDITS;
 
+    /// What it keeps outside its tree.
+    ///
     /// @param floor the height of the last block whose credits have left, or else of the switch
     public record Values(long floor, long clockMillis) {
         public static final Values UNOPENED = new Values(0, 0);
@@ -51,7 +53,7 @@ public final class CreditWindow {
         floor = switchHeight;
     }
 
-    /// @param before as the block's parent left it
+    /// Begins a block, on the branch that its parent has left.
     public void beginBlock(CutOver.@Nullable Fifth before, long blockHeight, int stepMillis) {
         fifth = before;
         height = blockHeight;

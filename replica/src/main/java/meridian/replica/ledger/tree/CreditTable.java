@@ -79,7 +79,7 @@ public final class CreditTable {
         }
     }
 
-    /// @param clock that of the last block
+    /// Derives all else from the tree, given the clock of the last block.
     public CreditTable(RecordTree tree, long clock, long secret) {
         this.tree = tree;
         Arrays.setAll(seeds, i -> folded(secret + (i + 1) * ODD, ODD));
@@ -148,7 +148,7 @@ public final class CreditTable {
         return (int) (word(slot, SHORTS) >>> 32) & SHORT_MASK;
     }
 
-    /// @param amount is positive
+    /// Lists a positive amount.
     public void add(int payee, long idHigh, long idLow, int payer, long amount, long height, long clock) {
         int slot = nextSlot == NONE ? join() * SLOTS : nextSlot;
         nextSlot = (slot + 1) % SLOTS == 0 ? NONE : slot + 1;
