@@ -142,7 +142,7 @@ public final class GatewayProcess implements AutoCloseable {
         floors.watch(settings.floors());
         var api = new Api(settings.http().isLoopback(), metrics, live.holders());
         var threads = resources.add(
-                new IoThreads("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
+                IoThreads.finishingFirst("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
         budget = host.budget();
         var http = resources.add(new HttpServer(threads, settings.http(), LIMITS.within(budget), api.routes()));

@@ -27,6 +27,7 @@ import meridian.transport.process.StartupException;
 public final class IoThreads implements AutoCloseable {
     private static final boolean EPOLL = Epoll.isAvailable();
     private static final int ACCEPT_BACKLOG = 4096;
+    static final int SOCKETS_IN_A_SHORT_ROUND = 4;
 
     private final EventLoopGroup group;
 
@@ -35,16 +36,32 @@ public final class IoThreads implements AutoCloseable {
 
     /// A thread starts only when it is first given work.
     public IoThreads(String name, int count) {
-        group = threads(name, count);
-        acceptor = threads(name + "-accept", 1);
+        this(name, count, handlers());
     }
 
-    private static EventLoopGroup threads(String name, int count) {
-        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), handlers());
+    private IoThreads(String name, int count, IoHandlerFactory handlers) {
+        group = threads(name, count, handlers);
+        acceptor = threads(name + "-accept", 1, handlers());
+    }
+
+    /// For a server whose requests return to their thread several times. Each thread turns to its tasks after every few
+    /// sockets, so it finishes what it has begun, and the rest wait unread in the order of their arrival. If it began
+    /// all that are ready, then short of CPU it would finish none in time. See
+    /// `journal/bugs/long-wait-in-an-upgrade.md`.
+    public static IoThreads finishingFirst(String name, int count) {
+        return new IoThreads(name, count, handlers(Integer.getInteger("ev", SOCKETS_IN_A_SHORT_ROUND)));
+    }
+
+    private static EventLoopGroup threads(String name, int count, IoHandlerFactory handlers) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), handlers);
     }
 
     static IoHandlerFactory handlers() {
-        return EPOLL ? SteadyEpoll.factory() : NioIoHandler.newFactory();
+        return handlers(0);
+    }
+
+    private static IoHandlerFactory handlers(int socketsInARound) {
+        return EPOLL ? SteadyEpoll.factory(socketsInARound) : NioIoHandler.newFactory();
     }
 
     /// The next thread, in rotation.

@@ -1,5 +1,6 @@
 package meridian.transport.io;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -16,8 +17,9 @@ record SteadyEpoll(IoHandler epoll) implements IoHandler {
     /// Edge-triggered, so that a socket which has hung up does not wake its thread again and again.
     private static final EpollIoOps ONLY_ERRORS = EpollIoOps.EPOLLERR.with(EpollIoOps.EPOLLET);
 
-    static IoHandlerFactory factory() {
-        IoHandlerFactory plain = EpollIoHandler.newFactory();
+    /// @param socketsInARound how many ready sockets a thread serves before it turns to its tasks, or 0 for all
+    static IoHandlerFactory factory(int socketsInARound) {
+        IoHandlerFactory plain = EpollIoHandler.newFactory(socketsInARound, DefaultSelectStrategyFactory.INSTANCE);
         return thread -> new SteadyEpoll(plain.newHandler(thread));
     }
 
