@@ -1,7 +1,5 @@
 package meridian.gateway;
 
-import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import meridian.client.ClientSettings;
 import meridian.server.process.JsonLog;
@@ -10,12 +8,9 @@ import meridian.server.process.OwnClasses;
 import meridian.server.process.PlannedStop;
 import meridian.server.process.Preload;
 import meridian.transport.process.Fatal;
-import meridian.transport.process.StartupException;
 
 /// Runs a gateway until it is stopped, or until one of its banks cannot go on.
 public final class GatewayMain {
-    private static final System.Logger LOG = System.getLogger(GatewayMain.class.getName());
-
     /// The optimising compiler takes a method after 15,000 calls at most.
     private static final int REHEARSED_CALLS = 20_000;
 
@@ -36,17 +31,8 @@ public final class GatewayMain {
                     });
 
             var _ = process.failure().thenAccept(cause -> Fatal.stop("gateway_failed: " + cause));
-            Thread.ofPlatform().name("rehearsal").daemon().start(() -> rehearse(process));
+            var _ = process.warmUp(BACKLOG, REHEARSED_CALLS);
             return settings.http().certificate();
         });
-    }
-
-    private static void rehearse(GatewayProcess process) {
-        try {
-            int served = process.rehearseWhenIdle(BACKLOG, REHEARSED_CALLS);
-            if (served > 0) LOG.log(Level.INFO, "rehearsed {0,number,#} calls", served);
-        } catch (IOException | InterruptedException | StartupException e) {
-            LOG.log(Level.WARNING, "could not rehearse, so a takeover may be slower: " + e);
-        }
     }
 }

@@ -71,6 +71,7 @@ public final class GatewayProcess implements AutoCloseable {
 
     private static final Duration LAST_ANSWERS = Duration.ofMillis(1400);
     private static final Duration IDLE_POLL = Duration.ofMillis(500);
+    private static final Duration LONGEST_REHEARSAL = Duration.ofSeconds(45);
 
     private final LiveSettings live;
     private final Resources resources = new Resources();
@@ -79,6 +80,7 @@ public final class GatewayProcess implements AutoCloseable {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     private Optional<Rehearsal> rehearsal = Optional.empty();
+    private volatile boolean isRehearsalDue;
 
     private Budget budget = Budget.unbounded();
 
@@ -141,6 +143,7 @@ public final class GatewayProcess implements AutoCloseable {
         var floors = resources.add(new FloorWatch(metrics, genesis.decimals(), this::gatewayIfOpen));
         floors.watch(settings.floors());
         var api = new Api(settings.http().isLoopback(), metrics, live.holders());
+        api.warmsWhile(() -> isRehearsalDue && isIdle());
         var threads = resources.add(
                 IoThreads.finishingFirst("http", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8)));
         var host = resources.add(new GatewayHost());
@@ -268,14 +271,34 @@ public final class GatewayProcess implements AutoCloseable {
     }
 
     /// Waits until every bank here is a spare on a running ledger, so that nobody waits for this process. After
-    /// `delay` it holds a [Rehearsal], and returns how many calls that served. A takeover ends it.
-    public int rehearseWhenIdle(Duration delay, int calls) throws IOException, InterruptedException {
+    /// `delay` it holds a [Rehearsal], and completes with how many calls that served. A takeover ends it.
+    /// Meanwhile its health says that it is warming up.
+    public CompletableFuture<Integer> warmUp(Duration delay, int calls) {
+        isRehearsalDue = true;
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        int served = rehearseWhenIdle(delay, calls);
+                        if (served > 0) LOG.log(Level.INFO, "rehearsed {0,number,#} calls", served);
+                        return served;
+                    } catch (IOException | InterruptedException | RuntimeException e) {
+                        LOG.log(Level.WARNING, "could not rehearse, so a takeover may be slower: " + e);
+                        return 0;
+                    } finally {
+                        isRehearsalDue = false;
+                    }
+                },
+                Thread.ofPlatform().name("rehearsal").daemon()::start);
+    }
+
+    private int rehearseWhenIdle(Duration delay, int calls) throws IOException, InterruptedException {
         while (rehearsal.isPresent() && !isIdle()) {
             if (statuses().anyMatch(status -> status.state() == GatewayState.WRITING)) return 0;
             Thread.sleep(IDLE_POLL);
         }
         Thread.sleep(delay);
-        return rehearsal.isEmpty() ? 0 : rehearsal.get().run(calls, this::isIdle);
+        long endNanos = System.nanoTime() + LONGEST_REHEARSAL.toNanos();
+        return rehearsal.isEmpty() ? 0 : rehearsal.get().run(calls, () -> isIdle() && System.nanoTime() - endNanos < 0);
     }
 
     private boolean isIdle() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Startup {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration WARMING_POLL = Duration.ofMillis(500);
 
     /// Counted from the last process or bank that came up, so a large cluster on a small machine has the time it needs.
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -53,7 +54,7 @@ public final class Startup {
     /// The same, where `hopeless` picks, among those that keep it waiting, any that it should not wait for.
     public void bringUp(List<Entry> wanted, UnaryOperator<List<Entry>> hopeless)
             throws IOException, InterruptedException {
-        launch(wanted);
+        List<Entry> launched = launch(wanted);
         try (var http = new ClusterHttp(cluster)) {
             var banks = cluster.gateways().size() >= MANY_BANKS ? new ServingBanks(cluster, wanted, http) : null;
             await(wanted, banks, this::listening);
@@ -63,8 +64,30 @@ public final class Startup {
                 List<Entry> healthy = healthy(http, isEarly ? gatewaysIfAny(waiting) : waiting);
                 return healthy.isEmpty() ? hopeless.apply(waiting) : healthy;
             });
+            if (launched.stream().allMatch(process -> process.kind() == ProcessKind.GATEWAY)) awaitWarm(http, launched);
         }
         makeCacheInBackground();
+    }
+
+    /// Gateways that are started by themselves are being replaced in turn, so their writers may be stopped next. A cold
+    /// spare needs several times the CPU for the load that it then gets.
+    private void awaitWarm(ClusterHttp http, List<Entry> gateways) throws IOException, InterruptedException {
+        for (Entry gateway : gateways) {
+            if (!mayBeWarming(http, gateway)) continue;
+            Terminal.note(gateway + " serves as a spare, and is warming up to take over");
+            long endNanos = System.nanoTime() + PATIENCE.toNanos();
+            while (System.nanoTime() - endNanos < 0 && mayBeWarming(http, gateway)) {
+                tend();
+                Thread.sleep(WARMING_POLL);
+            }
+        }
+    }
+
+    private static boolean mayBeWarming(ClusterHttp http, Entry gateway) {
+        return http.probe(gateway, "/health", PROBE_TIMEOUT)
+                .join()
+                .map(health -> health.headers().firstValue(Api.WARMING_HEADER).isPresent())
+                .orElse(true);
     }
 
     /// Starts those that are not running, and returns once all take calls, however far behind they are.
@@ -88,7 +111,7 @@ public final class Startup {
         makeCacheInBackground();
     }
 
-    private void launch(List<Entry> wanted) throws IOException, InterruptedException {
+    private List<Entry> launch(List<Entry> wanted) throws IOException, InterruptedException {
         List<Entry> stopped = wanted.stream()
                 .filter(process -> processes.find(process).isEmpty())
                 .toList();
@@ -99,6 +122,7 @@ public final class Startup {
             if (Unit.of(cluster, process).isEmpty()) started.put(process, processes.spawn(process));
         }
         Unit.start(Unit.of(cluster, stopped));
+        return stopped;
     }
 
     private void prepare(List<Entry> stopped) throws IOException, InterruptedException {

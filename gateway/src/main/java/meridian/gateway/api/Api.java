@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import meridian.client.RestartedException;
@@ -48,6 +49,9 @@ public final class Api {
 
     public static final String STALE_HEADER = "meridian-stale";
 
+    /// On the health of a spare that can pay, but would be slow under its writer's whole load.
+    public static final String WARMING_HEADER = "meridian-warming";
+
     /// The error for a bank whose data folder needs an operator.
     public static final String CANNOT_OPEN = "cannot_open";
 
@@ -69,6 +73,7 @@ public final class Api {
     private volatile Map<Token, Holder> holders;
     private volatile Function<String, List<StartupException>> reload = _ -> List.of();
     private volatile boolean isStopping;
+    private volatile BooleanSupplier isWarming = () -> false;
 
     /// `loopback` says whether only this machine can call. `holders` names each token's bank, to whose share of the
     /// server its requests are charged.
@@ -113,10 +118,11 @@ public final class Api {
         return reload.apply(bank);
     }
 
-    /// For a [Rehearsal]: one route, which submits nothing.
+    /// For a [Rehearsal]: two routes, which submit nothing.
     static Api rehearsing(Token token, Caller caller) {
         var api = new Api(Map.of(token, new Holder(caller.tenant().name(), caller.grant())));
         api.add("POST", "/v1/transfers", List.of(Scope.PAY), Call.ARRAY_PARAMETERS, Outcomes::rehearse);
+        api.add("POST", IsoRoutes.PAY, List.of(Scope.PAY), Set.of("await", "timeout_ms"), RehearsedMessages::answer);
         api.serve(caller.tenant());
         return api;
     }
@@ -134,6 +140,15 @@ public final class Api {
     /// The process is about to stop, so callers should go elsewhere. It still serves them.
     public void failHealth() {
         isStopping = true;
+    }
+
+    /// While this holds, its health has the [#WARMING_HEADER].
+    public void warmsWhile(BooleanSupplier condition) {
+        isWarming = condition;
+    }
+
+    boolean isWarming() {
+        return isWarming.getAsBoolean();
     }
 
     boolean isStopping() {

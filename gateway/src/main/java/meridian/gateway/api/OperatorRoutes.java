@@ -85,7 +85,8 @@ final class OperatorRoutes {
             messages.add(tenant.name() + " cannot pay: " + status.problem() + (status.quorum() ? "" : hint(tenant)));
         }
         if (!codes.isEmpty()) throw new HttpError(503, codes.getFirst(), String.join("; ", messages));
-        return Response.json(200, Json.object().put("status", "serving"));
+        Response serving = Response.json(200, Json.object().put("status", "serving"));
+        return api.isWarming() ? serving.withHeader(Api.WARMING_HEADER, "true") : serving;
     }
 
     /// Only the code, since anyone may ask for the health.

@@ -22,8 +22,8 @@ import meridian.transport.io.IoThreads;
 /// Runs the code that serves a payment over HTTP until the JVM has compiled it. A spare has no callers, so it would
 /// otherwise meet a failed writer's whole load with an interpreter. See `journal/gateway-failover.md`.
 ///
-/// It calls a server of its own on loopback, with a token that never leaves the process. That server's one route reads
-/// transfers and writes outcomes for them, and has no way to the ledger.
+/// It calls a server of its own on loopback, with a token that never leaves the process. That server's two routes
+/// read transfers and pacs.008 and write outcomes for them, and have no way to the ledger.
 public final class Rehearsal {
     private static final HttpLimits LIMITS = new HttpLimits(1 << 20, 4 << 20, 256, 10_000);
     private static final int CALLS_PER_CONNECTION = 40;
@@ -31,7 +31,7 @@ public final class Rehearsal {
     private static final Duration PAUSE = Duration.ofNanos(500_000);
     private static final int PATIENCE_MILLIS = 10_000;
 
-    /// What the route answers with.
+    /// What transfers are answered with.
     record Applied(int size) implements Answers {
         @Override
         public Status status(int position) {
@@ -94,21 +94,36 @@ public final class Rehearsal {
             socket.setTcpNoDelay(true);
             OutputStream out = socket.getOutputStream();
             for (int call = 1; call <= CALLS_PER_CONNECTION; call++) {
-                out.write(request(call % MAX_TRANSFERS_PER_CALL, call == CALLS_PER_CONNECTION));
+                boolean isLast = call == CALLS_PER_CONNECTION;
+                out.write(
+                        call % 2 == 0
+                                ? request(
+                                        "/v1/transfers",
+                                        "application/json",
+                                        transfers(call / 2 % MAX_TRANSFERS_PER_CALL),
+                                        isLast)
+                                : request(
+                                        IsoRoutes.PAY,
+                                        IsoRoutes.XML,
+                                        RehearsedMessages.message(payer.tenant(), call / 2),
+                                        isLast));
                 Thread.sleep(PAUSE);
             }
             return new String(socket.getInputStream().readAllBytes(), US_ASCII).split("HTTP/1.1 200 ", -1).length - 1;
         }
     }
 
-    /// Of an array, or of a single transfer if `elements` is 0.
-    private byte[] request(int elements, boolean isLast) {
-        String body = elements == 0
+    /// An array, or a single transfer if `elements` is 0.
+    private String transfers(int elements) {
+        return elements == 0
                 ? transfer()
                 : IntStream.range(0, elements).mapToObj(_ -> transfer()).collect(Collectors.joining(",", "[", "]"));
-        return ("POST /v1/transfers?timeout_ms=10000&await=first HTTP/1.1\r\nhost: localhost"
+    }
+
+    private byte[] request(String path, String type, String body, boolean isLast) {
+        return ("POST " + path + "?timeout_ms=10000&await=first HTTP/1.1\r\nhost: localhost"
                         + "\r\nauthorization: Bearer " + secret
-                        + "\r\ncontent-type: application/json\r\ncontent-length: " + body.length()
+                        + "\r\ncontent-type: " + type + "\r\ncontent-length: " + body.length()
                         + (isLast ? "\r\nconnection: close" : "")
                         + "\r\n\r\n" + body)
                 .getBytes(US_ASCII);

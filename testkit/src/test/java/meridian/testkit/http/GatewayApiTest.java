@@ -106,7 +106,8 @@ class GatewayApiTest {
                 Duration.ZERO);
         try (var spare = GatewayProcess.start(settings, data, ClientSettings.DEFAULT)) {
             long before = nextBatch();
-            SmallLedger.await("a whole rehearsal", () -> spare.rehearseWhenIdle(Duration.ZERO, 80) == 80);
+            SmallLedger.await(
+                    "a whole rehearsal", () -> spare.warmUp(Duration.ZERO, 80).join() == 80);
             assertEquals(GatewayState.SPARE, spare.gateway(bank.bank()).status().state());
             assertEquals(before + 1, nextBatch());
         }

@@ -44,12 +44,12 @@ public final class IoThreads implements AutoCloseable {
         acceptor = threads(name + "-accept", 1, handlers());
     }
 
-    /// For a server whose requests return to their thread several times. Each thread turns to its tasks after every few
-    /// sockets, so it finishes what it has begun, and the rest wait unread in the order of their arrival. If it began
-    /// all that are ready, then short of CPU it would finish none in time. See
+    /// For a server whose requests return to their thread several times. Each thread turns to its tasks after every
+    /// few sockets, so it finishes what it has begun, and the rest wait unread in the order of their arrival. If
+    /// it began all that are ready, then short of CPU it would finish none in time. See
     /// `journal/bugs/long-wait-in-an-upgrade.md`.
     public static IoThreads finishingFirst(String name, int count) {
-        return new IoThreads(name, count, handlers(Integer.getInteger("ev", SOCKETS_IN_A_SHORT_ROUND)));
+        return new IoThreads(name, count, handlers(SOCKETS_IN_A_SHORT_ROUND));
     }
 
     private static EventLoopGroup threads(String name, int count, IoHandlerFactory handlers) {
