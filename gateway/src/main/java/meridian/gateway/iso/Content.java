@@ -33,7 +33,6 @@ public final class Content {
     private static final char MARK = '\0';
 
     private static final int TYPICAL_CHARS = 1 << 10;
-    private static final int BUFFERED_CHARS = 1 << 14;
     private static final int MAX_AMOUNT_CHARS = 40;
 
     /// As in Unicode's stream-safe format. Normalising takes time by the square of a run's length.
@@ -42,19 +41,26 @@ public final class Content {
     /// One ligature can become eighteen letters. A text may double, and gain what 140 of those would.
     private static final int MAX_EXTRA_CHARS = 140 * 18;
 
+    private static final int NEVER_TOO_LONG_CHARS = 140;
+
     private static final Pattern SPACES = Pattern.compile("\\s+");
 
     private final MessageDigest digest = Sha256.newDigest();
-    private final StringBuilder tokens = new StringBuilder(TYPICAL_CHARS).append(PURPOSE);
     private final ArrayDeque<String> parents = new ArrayDeque<>();
 
-    /// One for each era, from the first token that differs between them.
-    private final List<MessageDigest> eras = new ArrayList<>();
+    /// That one, and then one for each era from the first token that differs between them.
+    private final List<MessageDigest> digests = new ArrayList<>(List.of(digest));
+
+    private final TokenBuffer tokens = new TokenBuffer(digests);
 
     private final Meaning.Reader meaning = new Meaning.Reader();
 
     private boolean isReshaped;
     private boolean isAmount;
+
+    Content() {
+        tokens.add(PURPOSE);
+    }
 
     /// @param inEras empty if all have the written one
     record Hashes(Hash written, List<Hash> inEras, boolean isReshaped) {
@@ -101,10 +107,8 @@ public final class Content {
     }
 
     Begun soFar() {
-        flush();
-        return new Begun(Stream.concat(Stream.of(digest), eras.stream())
-                .map(Content::copyOf)
-                .toList());
+        tokens.flush();
+        return new Begun(digests.stream().map(Content::copyOf).toList());
     }
 
     /// The element at whose start the reader stands.
@@ -176,34 +180,35 @@ public final class Content {
 
     /// What [#finish] would give after this note, which is not added.
     Hashes finishedWith(String note) {
-        flush();
+        tokens.flush();
         byte[] last = (MARK + "#" + normalised(note)).getBytes(UTF_8);
         Function<MessageDigest, Hash> finished = each -> Hash.at(copyOf(each).digest(last), 0);
-        return new Hashes(finished.apply(digest), eras.stream().map(finished).toList(), isReshaped);
+        return new Hashes(finished.apply(digest), eras().stream().map(finished).toList(), isReshaped);
     }
 
     /// Of all that was added since the last call.
     Hashes finish() {
-        flush();
-        tokens.append(PURPOSE);
+        tokens.flush();
+        List<MessageDigest> eras = eras();
         List<Hash> inEras = eras.isEmpty()
                 ? List.of()
                 : eras.stream().map(era -> Hash.at(era.digest(), 0)).toList();
         var hashes = new Hashes(Hash.at(digest.digest(), 0), inEras, isReshaped);
         eras.clear();
+        tokens.add(PURPOSE);
         isReshaped = false;
         return hashes;
     }
 
     private void token(char kind, String text) {
-        tokens.append(MARK).append(kind).append(text);
-        if (tokens.length() > BUFFERED_CHARS) flush();
+        tokens.addAscii(MARK).addAscii(kind).add(text);
     }
 
     private void token(char kind, String written, IntFunction<String> inEra) {
-        tokens.append(MARK).append(kind);
-        flush();
-        while (eras.size() < Versions.ERAS.size()) eras.add(copyOf(digest));
+        tokens.addAscii(MARK).addAscii(kind);
+        tokens.flush();
+        while (digests.size() <= Versions.ERAS.size()) digests.add(copyOf(digest));
+        List<MessageDigest> eras = eras();
         digest.update(written.getBytes(UTF_8));
         for (int era = 0; era < eras.size(); era++)
             eras.get(era).update(inEra.apply(era).getBytes(UTF_8));
@@ -217,11 +222,8 @@ public final class Content {
         }
     }
 
-    private void flush() {
-        byte[] bytes = tokens.toString().getBytes(UTF_8);
-        digest.update(bytes);
-        for (MessageDigest era : eras) era.update(bytes);
-        tokens.setLength(0);
+    private List<MessageDigest> eras() {
+        return digests.subList(1, digests.size());
     }
 
     /// A system on the way may have wrapped a line, or changed how an accent or a space is encoded.
@@ -241,7 +243,7 @@ public final class Content {
 
     static String evenlySpaced(String text) {
         for (int i = 0; i < text.length(); i++) {
-            if (text.charAt(i) <= ' ')
+            if (text.charAt(i) < ' ' || text.startsWith("  ", i))
                 return SPACES.matcher(text).replaceAll(" ").strip();
         }
         return text.strip();
@@ -259,6 +261,7 @@ public final class Content {
 
     /// Tries it in pieces, since the whole might not fit in memory.
     private static void requireLittleGrowth(String text) {
+        if (text.length() <= NEVER_TOO_LONG_CHARS) return;
         long room = 2L * text.length() + MAX_EXTRA_CHARS;
         for (int start = 0; start < text.length(); start += TYPICAL_CHARS) {
             String piece = text.substring(start, Math.min(text.length(), start + TYPICAL_CHARS));

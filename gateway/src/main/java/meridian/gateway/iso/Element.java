@@ -25,15 +25,21 @@ public record Element(String namespace, String name, Map<QName, String> attribut
 
     /// All that lie at this path below it.
     public List<Element> at(String... path) {
-        List<Element> found = List.of(this);
-        for (String step : path) {
-            var next = new ArrayList<Element>(1);
-            for (Element parent : found) {
-                for (Object part : parent.content) {
-                    if (part instanceof Element child && child.name.equals(step)) next.add(child);
-                }
-            }
-            found = next;
+        return collect(path, 0, List.of());
+    }
+
+    /// Most paths find one element or none, and then it makes no list that can grow.
+    private List<Element> collect(String[] path, int depth, List<Element> before) {
+        if (depth == path.length) {
+            if (before.isEmpty()) return List.of(this);
+            List<Element> all = before.size() == 1 ? new ArrayList<>(before) : before;
+            all.add(this);
+            return all;
+        }
+        List<Element> found = before;
+        for (int i = 0; i < content.size(); i++) {
+            if (content.get(i) instanceof Element child && child.name.equals(path[depth]))
+                found = child.collect(path, depth + 1, found);
         }
         return found;
     }
@@ -44,8 +50,11 @@ public record Element(String namespace, String name, Map<QName, String> attribut
     public String text(String... path) {
         List<Element> found = at(path);
         if (found.size() > 1) throw Pacs008.malformed(null, String.join("/", path) + " is given twice");
+        if (found.isEmpty()) return "";
+        List<Object> parts = found.getFirst().content;
+        if (parts.size() == 1 && parts.getFirst() instanceof String whole) return whole.strip();
         var text = new StringBuilder();
-        for (Object part : found.isEmpty() ? List.of() : found.getFirst().content) {
+        for (Object part : parts) {
             if (part instanceof String piece) text.append(piece);
         }
         return text.toString().strip();
@@ -54,10 +63,16 @@ public record Element(String namespace, String name, Map<QName, String> attribut
     /// The same for an identifier.
     String id(String... path) {
         String text = text(path);
-        if (text.codePointCount(0, text.length()) <= MAX_ID_LENGTH
-                && text.chars().noneMatch(Character::isISOControl)) return text;
+        if (text.codePointCount(0, text.length()) <= MAX_ID_LENGTH && !hasControls(text)) return text;
         throw Pacs008.malformed(
                 null, String.join("/", path) + " is longer than 35 characters, or has a control character");
+    }
+
+    private static boolean hasControls(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isISOControl(text.charAt(i))) return true;
+        }
+        return false;
     }
 
     Element named(String other) {

@@ -46,11 +46,9 @@ public record Meaning(long outline, long times) {
 
     /// Takes the tokens of a [Content].
     static final class Reader {
-        private static final int BUFFERED_CHARS = 1 << 14;
-
         private final MessageDigest outline = Sha256.newDigest();
         private final MessageDigest times = Sha256.newDigest();
-        private final StringBuilder tokens = new StringBuilder();
+        private final TokenBuffer tokens = new TokenBuffer(List.of(outline));
         /// The open elements that have held nothing so far, the outermost first.
         private final ArrayDeque<String> empty = new ArrayDeque<>();
 
@@ -69,9 +67,8 @@ public record Meaning(long outline, long times) {
         }
 
         void token(char kind, String text) {
-            while (!empty.isEmpty()) tokens.append("\0<").append(empty.removeFirst());
-            tokens.append('\0').append(kind).append(text);
-            if (tokens.length() > BUFFERED_CHARS) flush();
+            while (!empty.isEmpty()) tokens.addAscii('\0').addAscii('<').add(empty.removeFirst());
+            tokens.addAscii('\0').addAscii(kind).add(text);
         }
 
         /// @param spelling null if it is only text
@@ -87,15 +84,10 @@ public record Meaning(long outline, long times) {
 
         /// Of all that was added since the last call.
         Part finish() {
-            flush();
+            tokens.flush();
             var part = new Part(Hash.at(outline.digest(), 0), Hash.at(times.digest(), 0), hasSpellings);
             hasSpellings = false;
             return part;
-        }
-
-        private void flush() {
-            outline.update(tokens.toString().getBytes(UTF_8));
-            tokens.setLength(0);
         }
     }
 }

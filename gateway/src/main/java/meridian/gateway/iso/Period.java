@@ -105,6 +105,11 @@ public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFr
     ///
     /// @throws DateTimeException if it is neither
     static Temporal parse(String dateTime) {
+        Temporal usual = UsualTime.in(dateTime);
+        return usual == null ? parseAnySpelling(dateTime) : usual;
+    }
+
+    static Temporal parseAnySpelling(String dateTime) {
         Matcher endOfDay = END_OF_DAY.matcher(BEYOND_NANOS.matcher(dateTime).replaceFirst(""));
         int days = endOfDay.find() ? 1 : 0;
         var time = (Temporal) DateTimeFormatter.ISO_DATE_TIME.parseBest(

@@ -64,6 +64,9 @@ final class RouteTerms {
     private static final AccountTerms DEBTOR_ACCOUNT = AccountTerms.at("CdtTrfTxInf/DbtrAcct");
     private static final AccountTerms CREDITOR_ACCOUNT = AccountTerms.at("CdtTrfTxInf/CdtrAcct");
 
+    /// What a message gives that leaves a customer out.
+    private static final Customer NOBODY = new RouteTerms().customer("", "", CREDITOR_AGENT, CREDITOR_ACCOUNT);
+
     private final String[] texts = new String[BY_PATH.size()];
 
     /// A file of a million transactions has few agents.
@@ -89,8 +92,10 @@ final class RouteTerms {
 
     /// The agent at this path of any message, if one is given.
     static Optional<Agent> agentAt(Element parent, String... path) {
+        List<Element> given = parent.at(path);
+        if (given.isEmpty()) return Optional.empty();
         var terms = new RouteTerms();
-        for (Element agent : parent.at(path)) terms.keepAll(agent, "GrpHdr/InstgAgt");
+        for (Element agent : given) terms.keepAll(agent, "GrpHdr/InstgAgt");
         return terms.isAbsent(GROUP_INSTRUCTING) ? Optional.empty() : Optional.of(terms.agent(GROUP_INSTRUCTING));
     }
 
@@ -104,6 +109,7 @@ final class RouteTerms {
     /// @param part such as `OrgnlTxRef`
     /// @param role `Dbtr` or `Cdtr`
     static Customer customerAt(Element transaction, String part, String role) {
+        if (transaction.at(part).isEmpty()) return NOBODY;
         var terms = new RouteTerms();
         List<Element> agents = transaction.at(part, role + "Agt");
         // A bank that is itself the party stands in for a missing agent, as in a pacs.009.

@@ -1,6 +1,8 @@
 package meridian.gateway.iso;
 
-import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// What each `TxSts` and `GrpSts` of the ISO 20022 external code sets means from a payee's system. The table in
 /// `docs/payments.md` is this one.
@@ -19,6 +21,10 @@ public enum Stance {
     /// Any other text, or none.
     UNKNOWN("");
 
+    private static final Map<String, Stance> BY_CODE = Stream.of(values())
+            .flatMap(stance -> Stream.of(stance.codes.split(" ", -1)).map(code -> Map.entry(code, stance)))
+            .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
+
     private final String codes;
 
     Stance(String codes) {
@@ -26,10 +32,7 @@ public enum Stance {
     }
 
     public static Stance of(String code) {
-        for (Stance each : values()) {
-            if (List.of(each.codes.split(" ", -1)).contains(code)) return each;
-        }
-        return UNKNOWN;
+        return BY_CODE.getOrDefault(code, UNKNOWN);
     }
 
     /// Whether a yes for the same payment in the same report is no longer clear.

@@ -49,7 +49,9 @@ final class Versions {
 
     /// Null if all versions have this name.
     static @Nullable Renaming renaming(String parent, String name) {
-        for (Renaming each : RENAMED.getOrDefault(parent, List.of())) {
+        List<Renaming> all = RENAMED.get(parent);
+        if (all == null) return null;
+        for (Renaming each : all) {
             if (each.before.equals(name) || each.after.equals(name)) return each;
         }
         return null;

@@ -9,14 +9,15 @@ import java.util.List;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamWriter;
+import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.codehaus.stax2.XMLStreamWriter2;
 
 /// Writes one ISO 20022 document as it goes, with all text escaped. A failure of the stream is an
 /// [UncheckedIOException].
 final class XmlOutput {
     private static final XMLOutputFactory WRITERS = new WstxOutputFactory();
 
-    private final XMLStreamWriter xml;
+    private final XMLStreamWriter2 xml;
 
     /// Opens the `Document` element of a message such as `pacs.002.001.10`.
     XmlOutput(OutputStream out, String messageType) {
@@ -25,7 +26,7 @@ final class XmlOutput {
 
     private XmlOutput(String namespace, OutputStream out) {
         try {
-            xml = WRITERS.createXMLStreamWriter(out, "UTF-8");
+            xml = (XMLStreamWriter2) WRITERS.createXMLStreamWriter(CloseShieldOutputStream.wrap(out), "UTF-8");
             xml.writeStartDocument("UTF-8", "1.0");
             xml.writeStartElement("Document");
             if (!namespace.isEmpty()) xml.writeDefaultNamespace(namespace);
@@ -84,21 +85,23 @@ final class XmlOutput {
         open(element.name())
                 .write(() -> {
                     if (!element.namespace().equals(around)) xml.writeDefaultNamespace(element.namespace());
-                    var declared = new ArrayList<>(List.of("", XMLConstants.XML_NS_PREFIX));
-                    for (var attribute : element.attributes().entrySet()) {
-                        var name = attribute.getKey();
-                        if (!declared.contains(name.getPrefix()))
-                            xml.writeNamespace(name.getPrefix(), name.getNamespaceURI());
-                        declared.add(name.getPrefix());
-                        xml.writeAttribute(
-                                name.getPrefix(), name.getNamespaceURI(), name.getLocalPart(), attribute.getValue());
-                    }
+                    if (!element.attributes().isEmpty()) copyAttributes(element);
                     for (Object part : element.content()) {
                         if (part instanceof Element child) copy(child, element.namespace());
                         else xml.writeCharacters(part.toString());
                     }
                 })
                 .close();
+    }
+
+    private void copyAttributes(Element element) throws XMLStreamException {
+        var declared = new ArrayList<>(List.of("", XMLConstants.XML_NS_PREFIX));
+        for (var attribute : element.attributes().entrySet()) {
+            var name = attribute.getKey();
+            if (!declared.contains(name.getPrefix())) xml.writeNamespace(name.getPrefix(), name.getNamespaceURI());
+            declared.add(name.getPrefix());
+            xml.writeAttribute(name.getPrefix(), name.getNamespaceURI(), name.getLocalPart(), attribute.getValue());
+        }
     }
 
     /// Line ends between records let people and line-based tools find their way in a large file.
@@ -111,7 +114,8 @@ final class XmlOutput {
     void finish() {
         write(() -> {
             xml.writeEndDocument();
-            xml.close();
+            // Only so does the next document get its buffer.
+            xml.closeCompletely();
         });
     }
 

@@ -5,6 +5,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import meridian.protocol.wire.Writable;
 import meridian.protocol.wire.Writer;
+import org.jspecify.annotations.Nullable;
 
 /// The JDK's SHA-256, which is the fastest on short input.
 public final class Sha256 {
@@ -16,13 +17,33 @@ public final class Sha256 {
 
     private static volatile ThreadLocal<BulkHasher> bulk = ThreadLocal.withInitial(BulkHasher.OneByOne::new);
 
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+    /// One thread's buffers. A payment by message hashes dozens of short values.
+    private static final class Scratch {
+        private static final int MOST_KEPT_BYTES = 1024;
+
+        private final MessageDigest digest = digest();
+        private final byte[] result = new byte[Hash.BYTES];
+
+        /// Null while it is in use, since a value may hash another as it is written.
+        private @Nullable Writer spare;
+
+        Hash hash(String purpose, Writable value) {
+            Writer out = spare == null ? new Writer() : spare.clear();
+            spare = null;
+            digest.update(out.text(purpose).put(value).view());
+            if (out.size() <= MOST_KEPT_BYTES) spare = out;
+            finishInto(digest, result, 0);
+            return Hash.at(result, 0);
+        }
+    }
+
     private Sha256() {}
 
     /// Hashes a value under a purpose, so that values of different types never share a hash.
     public static Hash of(String purpose, Writable value) {
-        var digest = digest();
-        digest.update(new Writer().text(purpose).put(value).view());
-        return Hash.at(digest.digest(), 0);
+        return SCRATCH.get().hash(purpose, value);
     }
 
     /// This thread's digest, for hot loops. Finish it before calling other code that hashes.

@@ -49,7 +49,12 @@ public record Response(int status, String contentType, Map<String, String> heade
 
     /// Runs `writer` now, on the calling thread.
     public static Response json(int status, Consumer<JsonGenerator> writer) {
-        var content = new ByteArrayOutputStream(256);
+        return json(status, 256, writer);
+    }
+
+    /// The same for a body of about this size.
+    public static Response json(int status, int expectedBytes, Consumer<JsonGenerator> writer) {
+        var content = new ByteArrayOutputStream(expectedBytes);
         writeJson(content, writer);
         return of(status, JSON, content.toByteArray());
     }

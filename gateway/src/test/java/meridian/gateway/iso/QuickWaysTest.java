@@ -1,0 +1,75 @@
+package meridian.gateway.iso;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.security.MessageDigest;
+import java.text.Normalizer;
+import java.time.temporal.Temporal;
+import java.util.List;
+import java.util.Random;
+import meridian.protocol.crypto.Sha256;
+import org.junit.jupiter.api.Test;
+
+/// The ledger holds hashes of what these give for ever, so each must agree with the plain way.
+class QuickWaysTest {
+    private final Random random = new Random(1);
+
+    @Test
+    void aUsualTimeIsWhatTheFormatterReads() {
+        List<String> ends =
+                List.of("", "Z", ".5", ".125+01:00", ".123456789-00:30", ".1234567891Z", "+18:00", "-00:00");
+        String letters = "0123456789012345678901234567890123456789-+:.TZtz ,\u0663";
+        int read = 0;
+        for (int i = 0; i < 200_000; i++) {
+            var text = new StringBuilder("2028-02-29T23:00:00" + ends.get(i % ends.size()));
+            for (int changes = random.nextInt(3); changes > 0; changes--) {
+                int at = random.nextInt(text.length());
+                int end = at + random.nextInt(2);
+                text.replace(
+                        at, end, random.nextInt(8) == 0 ? "" : "" + letters.charAt(random.nextInt(letters.length())));
+            }
+            Temporal usual = UsualTime.in(text.toString());
+            if (usual == null) continue;
+            assertEquals(Period.parseAnySpelling(text.toString()), usual, text.toString());
+            read++;
+        }
+        assertTrue(read > 50_000, read + " were read");
+    }
+
+    @Test
+    void tokensAreHashedAsTheirWholeTextInUtf8() {
+        MessageDigest digest = Sha256.newDigest();
+        var tokens = new TokenBuffer(List.of(digest));
+        var whole = new StringBuilder();
+        for (int i = 0; i < 5000; i++) {
+            String text = "a".repeat(random.nextInt(i % 2 == 0 ? 20 : 300)) + (i % 3 == 0 ? anyText() : "");
+            tokens.addAscii('\0').add(text);
+            whole.append('\0').append(text);
+        }
+        tokens.flush();
+        assertArrayEquals(Sha256.newDigest().digest(whole.toString().getBytes(UTF_8)), digest.digest());
+    }
+
+    @Test
+    void aTextIsNormalisedAsByOnePattern() {
+        for (int i = 0; i < 20_000; i++) {
+            String text = anyText();
+            assertEquals(
+                    Normalizer.normalize(text, Normalizer.Form.NFKC)
+                            .replaceAll("\\s+", " ")
+                            .strip(),
+                    Content.normalised(text));
+        }
+    }
+
+    private String anyText() {
+        List<String> parts = List.of(
+                "a", "Z", " ", " ", "\n", "\t", "\u00a0", "\u0080", "é", "\u0301", "\u0100", "\ufdfa", "😀", "\ud83d");
+        var text = new StringBuilder();
+        for (int i = random.nextInt(10); i > 0; i--) text.append(parts.get(random.nextInt(parts.size())));
+        return text.toString();
+    }
+}
