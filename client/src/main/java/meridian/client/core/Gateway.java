@@ -330,15 +330,13 @@ public final class Gateway implements Receiver {
                                 Optional.ofNullable(engine.reads.find(id).answer()))));
     }
 
-    /// Whether any of these is [#known].
-    public CompletableFuture<Boolean> knowsAny(List<UUID> ids, Duration timeout) {
+    /// The positions of those that are [#known]. They take one turn of the loop, so give a few thousand at most.
+    public CompletableFuture<BitSet> knownAmong(List<UUID> ids, Duration timeout) {
         return withNoCaller()
                 .call(
                         timeout,
-                        deadline -> engine.reads.onceOpen(
-                                deadline,
-                                () -> completedFuture(ids.stream()
-                                        .anyMatch(id -> engine.reads.find(id).answer() != null))));
+                        deadline ->
+                                engine.reads.onceOpen(deadline, () -> completedFuture(engine.reads.knownAmong(ids))));
     }
 
     /// The positions of those ids that the bank has used, for the price of one lookup. It covers open ids too, so a

@@ -17,7 +17,6 @@ import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
-import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.iso.Obstacle;
@@ -26,10 +25,10 @@ import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
+import meridian.gateway.payer.BankPayer;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
@@ -47,8 +46,6 @@ final class IsoRoutes {
 
     /// An id that a transaction's original may have, and the rival that carries it to the writer.
     private static final long BYTES_OF_A_KIN = 56;
-
-    private static final FinalAnswers FINAL_ANSWERS = new FinalAnswers();
 
     private IsoRoutes() {}
 
@@ -77,9 +74,11 @@ final class IsoRoutes {
                 call,
                 document,
                 call.tenant()::translator,
-                payments -> settler(call)
-                        .settle(instructionsOf(payments, call), Rejecting.ALL, null, call.await(), call.writeTimeout())
-                        .thenApply(settlements -> new Settled(settlements, _ -> "")));
+                payments -> payUnasked(call, instructionsOf(payments, call)));
+    }
+
+    private static CompletionStage<Settled> payUnasked(Call call, List<Instruction> instructions) {
+        return call.tenant().payerOfUnasked().payUnasked(instructions, Rejecting.ALL, null, callerOf(call));
     }
 
     /// What both routes for a pacs.008 share: which bank may pay it, and the report.
@@ -102,7 +101,7 @@ final class IsoRoutes {
         Function<Settled, Response> report = settled -> report(document.unhandled(), settled.entries(payments));
         Supplier<CompletionStage<Response>> settle = () -> {
             long startNanos = System.nanoTime();
-            return settling.apply(payments).thenApply(settled -> {
+            return call.answer(settling.apply(payments), settled -> {
                 count(call, settled.settlements(), startNanos);
                 return report.apply(settled);
             });
@@ -110,7 +109,7 @@ final class IsoRoutes {
         if (!wasProven || payments.stream().anyMatch(payment -> mayRestOnNews(payment, call))) {
             if (call.rosterCheck() == Call.RosterCheck.FAILED) {
                 var decider = new Decider(
-                        Settler.payersAt(call.gateway()), call.gateway().bank(), Rejecting.ALL, Past.ASSUMED);
+                        BankPayer.payersAt(call.gateway()), call.gateway().bank(), Rejecting.ALL, Past.ASSUMED);
                 return CompletableFuture.completedFuture(report.apply(new Settled(
                         instructions.stream()
                                 .map(each -> Settlement.uncertified(
@@ -124,17 +123,19 @@ final class IsoRoutes {
                 .filter(each -> each.obstacle() == Obstacle.FOREIGN_ACCOUNT)
                 .toList();
         if (foreign.isEmpty()) return settle.get();
-        return settler(call)
-                .settle(foreign, Rejecting.ALL, null, call.await(), call.writeTimeout())
-                .thenCompose(found -> {
-                    if (found.stream().anyMatch(IsoRoutes::isOwn)) {
-                        return settle.get();
-                    }
-                    if (found.stream().noneMatch(each -> each.answer().status().isOpen()))
-                        throw Invalid.foreignAccount();
-                    throw new UnavailableException(
-                            "a debtor is at another bank, and this one cannot tell yet whether it has paid");
-                });
+        return payUnasked(call, foreign)
+                .thenComposeAsync(
+                        settled -> {
+                            List<Settlement> found = settled.settlements();
+                            if (found.stream().anyMatch(IsoRoutes::isOwn)) {
+                                return settle.get();
+                            }
+                            if (found.stream()
+                                    .noneMatch(each -> each.answer().status().isOpen())) throw Invalid.foreignAccount();
+                            throw new UnavailableException(
+                                    "a debtor is at another bank, and this one cannot tell yet whether it has paid");
+                        },
+                        call.request().thread());
     }
 
     /// With no quorum to say which rules hold, each transaction is answered as pending.
@@ -181,15 +182,16 @@ final class IsoRoutes {
         requireFourthRules(call);
         holdKinOf(instructions, call);
         long startNanos = System.nanoTime();
-        return settler(call)
-                .settle(instructions, Rejecting.PERMANENT, call.turn(), call.await(), call.writeTimeout())
-                .thenApply(settlements -> {
-                    count(call, settlements, startNanos);
-                    return Response.json(
-                            200,
-                            json -> InstructionJson.writeOutcomes(
-                                    json, settlements, call.gateway().roster()));
-                });
+        var settling = call.tenant()
+                .payerOfUnasked()
+                .payUnasked(instructions, Rejecting.PERMANENT, call.turn(), callerOf(call));
+        return call.answer(settling, settled -> {
+            count(call, settled.settlements(), startNanos);
+            return Response.json(
+                    200,
+                    json -> InstructionJson.writeOutcomes(
+                            json, settled.settlements(), call.gateway().roster()));
+        });
     }
 
     static Response report(List<Document.Unhandled> unhandled, Stream<Pacs002.Entry> entries) {
@@ -215,15 +217,9 @@ final class IsoRoutes {
             call.noteReason(settlements.getLast().answer().reason());
     }
 
-    static Settler settler(Call call) {
-        return new Settler(
-                call.gateway(),
-                call.tenant().saltKeys(),
-                (keys, timeout) -> call.tenant().exchange().earlierPayments(keys, timeout),
-                FINAL_ANSWERS,
-                call.tenant().iso().stampZone(),
-                System::nanoTime,
-                call.request().thread());
+    static BankPayer.Caller callerOf(Call call) {
+        return new BankPayer.Caller(
+                call.await(), call.writeTimeout(), call.request().thread());
     }
 
     private static CompletionStage<Response> reload(Call call) {

@@ -108,8 +108,7 @@ final class MessageRoutes {
                 translator(call, known -> returns.stream().allMatch(each -> each.hasKnownAgents(known)));
         Duration timeout = call.writeTimeout();
         long startNanos = System.nanoTime();
-        var settling =
-                exchange(call).giveBack(IsoRoutes.settler(call), translator, returns, cuttings, call.await(), timeout);
+        var settling = exchange(call).giveBack(translator, returns, cuttings, IsoRoutes.callerOf(call));
         return call.answer(inTime(settling, timeout), settlements -> {
             IsoRoutes.count(call, settlements, startNanos);
             return IsoRoutes.report(
@@ -139,7 +138,8 @@ final class MessageRoutes {
                 translator(call, known -> requests.stream().allMatch(each -> each.hasKnownAgents(known)));
         Duration timeout = call.readTimeout();
         List<CompletableFuture<Pacs002.Entry>> statuses = requests.stream()
-                .map(each -> exchange.statusOf(IsoRoutes.settler(call), translator, each, timeout))
+                .map(each -> exchange.statusOf(
+                        translator, each, timeout, call.request().thread()))
                 .toList();
         return call.answer(
                 inTime(CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new)), timeout),
@@ -150,11 +150,11 @@ final class MessageRoutes {
         List<byte[]> cuttings = atMost(MAX_TRANSACTIONS, posted.cuttings());
         Exchange exchange = exchange(call);
         return IsoRoutes.pay(call, posted.document(), call.tenant()::translatorByBank, payments -> {
-            Duration timeout = call.writeTimeout();
-            var settling = exchange.pay(IsoRoutes.settler(call), payments, cuttings, call.await(), timeout);
+            var settling =
+                    exchange.pay(payments, cuttings, IsoRoutes.callerOf(call)).settled();
             Lag lag = call.tenant().lag();
             lag.count(payments.size());
-            return inTime(settling, timeout).whenComplete((_, _) -> lag.count(-payments.size()));
+            return settling.whenComplete((_, _) -> lag.count(-payments.size()));
         });
     }
 

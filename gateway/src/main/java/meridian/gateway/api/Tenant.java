@@ -23,9 +23,9 @@ import meridian.gateway.iso.DirectoryFile;
 import meridian.gateway.iso.IsoSettings;
 import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.store.InboxProgress;
+import meridian.gateway.payer.BankPayer;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.stage.Stage;
 import meridian.server.metrics.Metrics;
@@ -46,7 +46,6 @@ public final class Tenant {
     private final Timer writes;
     private final DirectoryFile directory;
     private final IsoSettings iso;
-    private final SaltKeys saltKeys;
     private final ExchangeHost exchange;
     private final Lag lag = new Lag(System::nanoTime);
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
@@ -63,7 +62,6 @@ public final class Tenant {
             Metrics metrics) {
         this.directory = directory;
         this.iso = iso;
-        this.saltKeys = saltKeys;
         this.name = name;
         this.hosted = hosted;
         disk = new DiskWatch(hosted.dataFolder());
@@ -111,7 +109,7 @@ public final class Tenant {
                 "That the backup under way has yet to store",
                 bank,
                 () -> hosted.backupStatus().pendingBytes());
-        exchange = new ExchangeHost(hosted, paymentKeyFile, saltKeys, this::translatorByBank);
+        exchange = new ExchangeHost(hosted, paymentKeyFile, saltKeys, iso.stampZone(), this::translatorByBank);
         String runOut = "Messages that nobody acknowledged in seven days";
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "sent"), exchange::sentRunOut);
         metrics.counter("gateway.messages.run.out", runOut, bank.and("way", "received"), exchange::receivedRunOut);
@@ -152,10 +150,6 @@ public final class Tenant {
         return directory;
     }
 
-    IsoSettings iso() {
-        return iso;
-    }
-
     Lag lag() {
         return lag;
     }
@@ -168,13 +162,17 @@ public final class Tenant {
         return exchange.exchange();
     }
 
+    BankPayer payerOfUnasked() {
+        return exchange.payerOfUnasked();
+    }
+
     /// By the present directory and register, for what is paid unasked.
     Translator translator() {
         return translator(null);
     }
 
     private Translator translator(@Nullable ByBank byBank) {
-        Payers payers = Settler.payersAt(gateway());
+        Payers payers = BankPayer.payersAt(gateway());
         return new Translator(
                 directory.under(payers.roster()), payers, iso.instantLimit(), System.currentTimeMillis(), byBank);
     }
@@ -184,10 +182,6 @@ public final class Tenant {
         int bank = gateway().bank();
         Long number = iso.defaultAccounts().get(name);
         return translator(new ByBank(bank, number == null ? null : new AccountId(bank, number), iso.stampZone()));
-    }
-
-    SaltKeys saltKeys() {
-        return saltKeys;
     }
 
     /// Bounds the statements and net positions under way, each of which holds a thread, memory and a file.

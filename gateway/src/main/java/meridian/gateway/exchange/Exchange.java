@@ -6,10 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
@@ -18,6 +19,7 @@ import meridian.client.post.Post;
 import meridian.gateway.courier.Courier;
 import meridian.gateway.courier.Notices;
 import meridian.gateway.followup.Originals;
+import meridian.gateway.followup.OwnIds;
 import meridian.gateway.followup.Returns;
 import meridian.gateway.followup.Statuses;
 import meridian.gateway.inbox.Delivery;
@@ -27,9 +29,7 @@ import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
@@ -39,9 +39,9 @@ import meridian.gateway.letter.Ticket;
 import meridian.gateway.letter.Unreadable;
 import meridian.gateway.payee.Receiving;
 import meridian.gateway.payer.Allowance;
-import meridian.gateway.payer.Offering;
+import meridian.gateway.payer.BankPayer;
+import meridian.gateway.payer.OfferParts;
 import meridian.gateway.payer.Offers;
-import meridian.gateway.payer.Patience;
 import meridian.gateway.payer.Vouchers;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
@@ -61,13 +61,14 @@ public final class Exchange {
     private final Loop loop;
     private final Post post;
     private final Offers offers;
-    private final Patience patience;
     private final Tray tray;
     private final Receiving receiving;
     private final BooleanSupplier isStalled;
     private final Courier courier;
     private final Notices notices;
-    private final Offering offering;
+    private final BankPayer payer;
+    private final OfferParts offerParts;
+    private final Function<Executor, OwnIds> ownIds;
     private final Statuses statuses;
     private final Allowance allowance;
     private final Budget.Share letters;
@@ -87,26 +88,29 @@ public final class Exchange {
             RandomGenerator random,
             CreditIndex index,
             Spool spool,
-            SaltKeys keys,
+            BankPayer.Means means,
             Supplier<Translator> translator) {
         this.loop = loop;
+        SaltKeys keys = means.keys();
         allowance = new Allowance(gateway.budgets().queues().newShare());
         letters = gateway.budgets().letters().newShare();
         unreadable = new Unreadable(gateway, loop);
         post = new Post(gateway, loop, random, this::read);
-        offers = new Offers(gateway, loop, post);
-        patience = new Patience(loop::nanoTime);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
         var credits = new Credits(gateway, loop, index);
         receiving = new Receiving(gateway, loop, shards, post, tray, index, translator, unreadable, letters);
-        vouchers = new Vouchers(gateway, loop, keys, offers);
         isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
         notices = new Notices(gateway, loop, post, credits, tray, spool, unreadable, letters);
-        offering = new Offering(gateway, loop, post, offers, vouchers, courier, patience);
+        var safekeeping = new CourierAsSafe(courier);
+        offers = new Offers(gateway, loop, post, safekeeping);
+        vouchers = new Vouchers(gateway, loop, post, keys, offers);
+        offerParts = new OfferParts(offers, vouchers, safekeeping, allowance);
+        payer = new BankPayer(gateway, shards, means, this::earlierPayments);
+        ownIds = executor -> new OwnIds(gateway, keys, loop, executor);
         originals = new Originals(gateway, loop, credits);
         statuses = new Statuses(gateway, loop, originals, offers, receiving);
-        returns = new Returns(gateway, loop, originals, courier);
+        returns = new Returns(gateway, loop, originals, courier, payer);
     }
 
     public void start() {
@@ -117,7 +121,6 @@ public final class Exchange {
         loop.every(TICK, () -> {
             offers.tick();
             tray.tick();
-            patience.tick();
         });
     }
 
@@ -139,20 +142,16 @@ public final class Exchange {
     ///
     /// @param payments translated [ByBank]
     /// @param cuttings see [Posted#cuttings]
-    public CompletableFuture<Settled> pay(
-            Settler settler, List<Payment> payments, List<byte[]> cuttings, Await await, Duration timeout) {
-        return calls.of(offering.pay(settler, payments, cuttings, allowance, await, timeout));
+    public BankPayer.Paying pay(List<Payment> payments, List<byte[]> cuttings, BankPayer.Caller caller) {
+        BankPayer.Paying paying = payer.offer(offerParts, payments, cuttings, caller);
+        return new BankPayer.Paying(calls.of(paying.settled()), paying.taken());
     }
 
     /// Pays returns. It answers by the timeout, and goes on with what is open for a while.
     public CompletableFuture<List<Settlement>> giveBack(
-            Settler settler,
-            Translator translator,
-            List<Return> sent,
-            List<byte[]> cuttings,
-            Await await,
-            Duration timeout) {
-        return calls.of(returns.pay(settler, translator, sent, cuttings, allowance, await, timeout));
+            Translator translator, List<Return> sent, List<byte[]> cuttings, BankPayer.Caller caller) {
+        OwnIds ids = ownIds.apply(caller.executor());
+        return calls.of(returns.pay(ids, translator, sent, cuttings, allowance, caller.await(), caller.timeout()));
     }
 
     /// Takes a message that moves nothing to another bank's inbox.
@@ -162,8 +161,8 @@ public final class Exchange {
 
     /// It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> statusOf(
-            Settler settler, Translator translator, StatusRequest request, Duration timeout) {
-        return calls.of(statuses.of(request, settler, translator, timeout));
+            Translator translator, StatusRequest request, Duration timeout, Executor executor) {
+        return calls.of(statuses.of(request, ownIds.apply(executor), translator, timeout));
     }
 
     /// See [meridian.gateway.iso.EarlierPayments]. This alone works under any version of the rules.

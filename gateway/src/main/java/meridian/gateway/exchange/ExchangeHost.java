@@ -4,6 +4,15 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import meridian.gateway.iso.FinalAnswers;
+import meridian.gateway.payer.BankPayer;
+import meridian.gateway.store.LetterShelf;
+
+import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -15,6 +24,7 @@ import meridian.client.view.FeedReader;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.letter.Unreadable;
+import meridian.gateway.payer.BankPayer;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.InboxProgress;
@@ -31,18 +41,26 @@ public final class ExchangeHost implements AutoCloseable {
     private static final System.Logger LOG = System.getLogger(ExchangeHost.class.getName());
     private static final Duration CLOSING = Duration.ofSeconds(2);
 
+    private static final FinalAnswers FINAL_ANSWERS = new FinalAnswers();
+
     private final Gateway gateway;
     private final FeedReader reader;
     private final StoreKeeper keeper;
-    private final SaltKeys keys;
+    private final BankPayer.Means means;
     private final Supplier<Translator> translator;
     private final Machine machine = new Machine();
     private final Lives lives;
+    private @Nullable BankPayer unasked;
 
-    public ExchangeHost(HostedGateway hosted, Path paymentKey, SaltKeys keys, Supplier<Translator> translator) {
+    public ExchangeHost(
+            HostedGateway hosted,
+            Path paymentKey,
+            SaltKeys keys,
+            @Nullable ZoneId zone,
+            Supplier<Translator> translator) {
         gateway = hosted.gateway();
         reader = hosted.bankStore().reader();
-        this.keys = keys;
+        means = new BankPayer.Means(keys, FINAL_ANSWERS, zone);
         this.translator = translator;
         lives = new Lives(gateway, machine);
         keeper = new StoreKeeper(hosted, paymentKey, keys, machine);
@@ -62,6 +80,21 @@ public final class ExchangeHost implements AutoCloseable {
     /// It sends no letter before the switch to version 3 of the rules.
     public Exchange exchange() {
         return lives.exchange();
+    }
+
+    /// For what is paid with no word to its payee. That begins no life, unless an earlier release may have paid it.
+    public synchronized BankPayer payerOfUnasked() {
+        if (unasked == null) {
+            var shards = new Shards(ShardThreads.OF_PROCESS);
+            unasked = new BankPayer(gateway, shards, means, this::earlierPayments);
+        }
+        return unasked;
+    }
+
+    /// A life opens its store as it begins, which no shard may wait for.
+    private CompletableFuture<Map<UUID, UUID>> earlierPayments(List<UUID> wanted, Duration timeout) {
+        return CompletableFuture.supplyAsync(this::exchange, LetterShelf.CALLERS)
+                .thenCompose(living -> living.earlierPayments(wanted, timeout));
     }
 
     /// How many of this bank's messages have run out unacknowledged since the start.
@@ -84,7 +117,7 @@ public final class ExchangeHost implements AutoCloseable {
         keeper.close();
     }
 
-    /// They start with the process's first life.
+    /// They start with the process's first life or pacs.008.
     private static final class ShardThreads {
         private static final int COUNT =
                 Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 4);
@@ -146,7 +179,7 @@ public final class ExchangeHost implements AutoCloseable {
 
         @Override
         public Exchange exchange(Gateway view, Loop loop, Shards shards, CreditIndex credits) {
-            return new Exchange(view, loop, shards, new SecureRandom(), credits, spool(), keys, translator);
+            return new Exchange(view, loop, shards, new SecureRandom(), credits, spool(), means, translator);
         }
 
         @Override

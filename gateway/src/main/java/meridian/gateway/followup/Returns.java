@@ -21,15 +21,16 @@ import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.gateway.courier.Courier;
-import meridian.gateway.iso.Asking;
 import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Settlement;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.payer.Allowance;
+import meridian.gateway.payer.BankPayer;
+import meridian.gateway.payer.BeforeSigning;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.port.Loop;
@@ -44,8 +45,10 @@ public final class Returns {
     private final Loop loop;
     private final Originals originals;
     private final Courier courier;
+    private final BankPayer payer;
 
-    public Returns(Gateway gateway, Loop loop, Originals originals, Courier courier) {
+    public Returns(Gateway gateway, Loop loop, Originals originals, Courier courier, BankPayer payer) {
+        this.payer = payer;
         this.gateway = gateway;
         this.loop = loop;
         this.originals = originals;
@@ -54,7 +57,7 @@ public final class Returns {
 
     /// Any thread may call it. The returns of one payment are decided in their order.
     public CompletableFuture<List<Settlement>> pay(
-            Settler settler,
+            OwnIds ownIds,
             Translator translator,
             List<Return> returns,
             List<byte[]> cuttings,
@@ -67,7 +70,7 @@ public final class Returns {
                     .map(each -> Settlement.uncertified(each.id(), Status.REFUSED, Reasons.OVERLOADED))
                     .toList());
         var request = new Request(
-                settler,
+                ownIds,
                 translator,
                 await,
                 loop.nanoTime() + timeout.plus(AFTERWARDS).toNanos());
@@ -95,12 +98,12 @@ public final class Returns {
                 _ -> IntStream.range(0, returns.size())
                         .mapToObj(i -> all.get(i)
                                 .thenApply(Courier.Telling::answer)
-                                .getNow(Settler.underWay(ones.get(i).sent.id())))
+                                .getNow(Settlement.underWay(ones.get(i).sent.id())))
                         .toList(),
-                settler.executor());
+                ownIds.executor());
     }
 
-    private record Request(Settler settler, Translator translator, Await await, long endNanos) {}
+    private record Request(OwnIds ownIds, Translator translator, Await await, long endNanos) {}
 
     private final class One {
         private final Request request;
@@ -133,11 +136,11 @@ public final class Returns {
                                 .toList();
                         return own.isEmpty() ? others : own;
                     })
-                    .thenComposeAsync(this::lookUpOffers, request.settler.executor())
-                    .thenComposeAsync(this::identify, request.settler.executor())
-                    .thenComposeAsync(this::obstacle, request.settler.executor())
-                    .thenComposeAsync(this::settle, request.settler.executor())
-                    .exceptionally(failure -> Settler.unavailable(sent.id(), failure));
+                    .thenComposeAsync(this::lookUpOffers, request.ownIds.executor())
+                    .thenComposeAsync(this::identify, request.ownIds.executor())
+                    .thenComposeAsync(this::obstacle, request.ownIds.executor())
+                    .thenComposeAsync(this::settle, request.ownIds.executor())
+                    .exceptionally(failure -> LedgerCalls.unavailable(sent.id(), failure));
         }
 
         private CompletableFuture<Settlement> settle(Optional<Obstacle> obstacle) {
@@ -148,10 +151,11 @@ public final class Returns {
                     .distinct()
                     .toList();
             Instruction instruction = sent.instruction(bank, credit, amount, others, obstacle.orElse(null));
-            var unasked = new Asking.Nobody((transfer, seal) -> courier.before(transfer, seal, original, cutting));
-            return request.settler
-                    .askAndSettle(List.of(instruction), unasked, request.await, timeLeft(), new CompletableFuture<>())
-                    .thenApply(List::getFirst);
+            BeforeSigning saving = (transfer, seal, goOn) -> {
+                var _ = courier.before(transfer, seal, original, cutting).thenRun(goOn);
+            };
+            return payer.payReturn(
+                    instruction, saving, new BankPayer.Caller(request.await, timeLeft(), request.ownIds.executor()));
         }
 
         /// Only if none fits by the directory, so that no bank's offer can draw a return away from another's payment.
@@ -169,7 +173,7 @@ public final class Returns {
         /// later.
         private CompletableFuture<List<Leg>> identify(List<Leg> credits) {
             if (credits.isEmpty()) return completedFuture(credits);
-            return request.settler
+            return request.ownIds
                     .firstStored(List.of(sent.id()), timeLeft())
                     .thenComposeAsync(
                             used -> {
@@ -184,11 +188,11 @@ public final class Returns {
                                                 .distinct()
                                                 .toList();
                                 if (ids.size() != 1 || ids.contains(sent.id())) return completedFuture(credits);
-                                return request.settler
+                                return request.ownIds
                                         .point(sent.id(), ids.getFirst(), timeLeft())
                                         .thenCompose(_ -> identify(credits));
                             },
-                            request.settler.executor());
+                            request.ownIds.executor());
         }
 
         private CompletableFuture<List<Leg>> follow(Stored used, List<Leg> credits) {
@@ -239,7 +243,7 @@ public final class Returns {
         }
 
         private CompletableFuture<Optional<Obstacle>> claimUnlessMoved(Leg paid) {
-            return request.settler
+            return request.ownIds
                     .firstStored(ofOtherDays, timeLeft())
                     .thenCompose(used -> used.isPresent()
                             ? completedFuture(Optional.of(Obstacle.CONFLICTING_IDENTIFIERS))
@@ -255,14 +259,14 @@ public final class Returns {
                                         sent.doubtAbout(paid.credit(), kept.seal(), kept.offer(), request.translator);
                                 return doubt == null ? claim(paid.credit()) : completedFuture(Optional.of(doubt));
                             },
-                            request.settler.executor());
+                            request.ownIds.executor());
         }
 
         private CompletableFuture<Optional<Obstacle>> claim(Return.Credit paid) {
             return CompletableFuture.supplyAsync(
                             () -> courier.hasRoomForPaid(paid.from().bank()), loop::post)
                     .thenCompose(hasRoom -> hasRoom
-                            ? request.settler.claim(paid, sent, amount, this::pause, timeLeft())
+                            ? request.ownIds.claim(paid, sent, amount, this::pause, timeLeft())
                             : completedFuture(Optional.of(Obstacle.TOO_MANY_MESSAGES)));
         }
 

@@ -17,12 +17,12 @@ import meridian.gateway.courier.Courier;
 import meridian.gateway.courier.KeptMarks;
 import meridian.gateway.iso.IdentifierCheck;
 import meridian.gateway.iso.Kind;
+import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settlement;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.StatusRequest.Sides;
 import meridian.gateway.iso.Stored;
@@ -52,24 +52,24 @@ public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers o
 
     /// Any thread may call it. It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> of(
-            StatusRequest request, Settler settler, Translator translator, Duration timeout) {
+            StatusRequest request, OwnIds ownIds, Translator translator, Duration timeout) {
         if (!request.isAboutMoney()) return completedFuture(request.pending(null, NOT_A_PAYMENT));
         Original subject = request.subject(gateway.genesis().roster());
         UUID id = subject == null ? null : idOf(subject);
         Sides sides = request.sidesAt(gateway.bank(), translator);
         if (sides == null) return completedFuture(request.pending(id, Obstacle.UNKNOWN_BANK.label()));
-        var question = new Question(request, sides, settler, translator, timeout);
+        var question = new Question(request, sides, ownIds, translator, timeout);
         return orElse(
                         subject == null ? nothing() : about(subject, question),
                         () -> request.isAbout(Kind.RETURN) ? aboutWhatItQuotes(question) : nothing())
                 .thenApply(found -> found.orElseGet(() -> request.pending(id, request.whyUnsettled())))
-                .exceptionallyCompose(failure -> Settler.whyStillOpen(failure)
+                .exceptionallyCompose(failure -> LedgerCalls.whyStillOpen(failure)
                         .map(reason -> completedFuture(request.pending(id, reason)))
                         .orElseGet(() -> failedFuture(failure)));
     }
 
     private record Question(
-            StatusRequest request, Sides sides, Settler settler, Translator translator, Duration timeout) {}
+            StatusRequest request, Sides sides, OwnIds ownIds, Translator translator, Duration timeout) {}
 
     /// Empty only if this bank has no such payment in either direction.
     private CompletableFuture<Optional<Pacs002.Entry>> about(Original subject, Question question) {
@@ -77,10 +77,10 @@ public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers o
         return orElse(
                 search.legs()
                         .thenCompose(search::withOpenOffers)
-                        .thenCombineAsync(search.announcement(), search::answer, question.settler.executor()),
+                        .thenCombineAsync(search.announcement(), search::answer, question.ownIds.executor()),
                 () -> new Search(question, subject, EITHER_WAY)
                         .legs()
-                        .thenApplyAsync(search::answerElsewhere, question.settler.executor()));
+                        .thenApplyAsync(search::answerElsewhere, question.ownIds.executor()));
     }
 
     /// For a return that its payment's id does not find. The request may give its payment's place, or the return's
@@ -130,7 +130,7 @@ public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers o
         private final Original subject;
         private final @Nullable UUID id;
         private final Sides sides;
-        private final Settler settler;
+        private final OwnIds ownIds;
         private final Translator translator;
         private final Duration timeout;
         private final int bank = gateway.bank();
@@ -141,7 +141,7 @@ public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers o
             this.sides = sides;
             id = idOf(subject);
             request = question.request;
-            settler = question.settler;
+            ownIds = question.ownIds;
             translator = question.translator;
             timeout = question.timeout;
         }
@@ -164,19 +164,19 @@ public record Statuses(Gateway gateway, Loop loop, Originals originals, Offers o
         }
 
         private CompletableFuture<List<Leg>> ownUnder(List<UUID> ids) {
-            return settler.firstStored(sides.mayBeOwn() ? ids : List.of(), timeout)
+            return ownIds.firstStored(sides.mayBeOwn() ? ids : List.of(), timeout)
                     .thenCompose(found -> found.map(
                                     own -> verdictOf(own).thenApply(verdict -> List.of(Leg.of(own, verdict, bank))))
                             .orElse(completedFuture(List.of())))
                     .exceptionallyCompose(
-                            failure -> Settler.whyStillOpen(failure).equals(Optional.of(Reasons.ID_EXPIRED))
+                            failure -> LedgerCalls.whyStillOpen(failure).equals(Optional.of(Reasons.ID_EXPIRED))
                                     ? completedFuture(List.of(Leg.ofForgotten(bank, ids.getFirst())))
                                     : failedFuture(failure));
         }
 
         /// Its sender stops at `ACSC`, and only a resend could bring back a message that is lost.
         private CompletableFuture<Verdict> verdictOf(Stored own) {
-            Verdict verdict = StatusRequest.verdictOf(own, settler.keys());
+            Verdict verdict = StatusRequest.verdictOf(own, ownIds.keys());
             boolean hasMessage = own.outcome().isApplied()
                     && own.operation() instanceof Operation.Transfer paid
                     && IdentifierCheck.announcesMessage(paid.reference());

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// amount, by a cancel under the first unused one of a row of ids. It is paid only if it fits beside every earlier
 /// claim that has been paid or still can be, and is the *twin* of none of them. Twins have no `RtrId`, and the same
 /// amount and date. `model/messages.py` checks that.
-final class Claims {
+public final class Claims {
     private static final int MOST = 100;
     private static final byte TAG = 0x0E;
     private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
@@ -52,7 +52,12 @@ final class Claims {
     private long lookedMs;
     private long lookedHeight;
 
-    Claims(LedgerCalls ledger, Return.Credit original, Return sent, long amount, Supplier<CompletableFuture<?>> pause) {
+    public Claims(
+            LedgerCalls ledger,
+            Return.Credit original,
+            Return sent,
+            long amount,
+            Supplier<CompletableFuture<?>> pause) {
         this.ledger = ledger;
         this.original = original;
         id = sent.id();
@@ -64,7 +69,7 @@ final class Claims {
     }
 
     /// Completes with nothing once the return may be paid, which then holds for ever.
-    CompletableFuture<Optional<Obstacle>> make() {
+    public CompletableFuture<Optional<Obstacle>> make() {
         return unlessStopped(() -> walk(1));
     }
 

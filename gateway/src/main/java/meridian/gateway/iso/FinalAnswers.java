@@ -1,13 +1,8 @@
 package meridian.gateway.iso;
 
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
-import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.GatewayState;
 import meridian.client.Lineage;
@@ -37,7 +32,6 @@ public final class FinalAnswers {
             @Nullable Obstacle obstacle) {}
 
     private final SequencedMap<Key, Settlement> answers = new LinkedHashMap<>();
-    private final Map<Key, CompletableFuture<?>> lastLooks = new ConcurrentHashMap<>();
 
     private synchronized @Nullable Settlement get(Key key) {
         return answers.get(key);
@@ -49,7 +43,7 @@ public final class FinalAnswers {
     }
 
     /// As one request sees them.
-    Recollection at(Gateway gateway, SaltKeys keys, Await await) {
+    public Recollection at(Gateway gateway, SaltKeys keys, Await await) {
         return new View(gateway, keys, await);
     }
 
@@ -82,21 +76,8 @@ public final class FinalAnswers {
                 Settlement known = recall(sent);
                 return known == null ? found : known;
             }
-            put(keyOf(sent), status.isCertified() ? replayed(found) : found);
+            put(keyOf(sent), found.asReplay());
             return found;
-        }
-
-        @Override
-        public CompletableFuture<Void> inTurn(Instruction sent, Supplier<CompletableFuture<Void>> look) {
-            Key key = keyOf(sent);
-            var ended = new CompletableFuture<Void>();
-            CompletableFuture<?> before = lastLooks.put(key, ended);
-            return (before == null ? CompletableFuture.allOf() : before)
-                    .thenCompose(_ -> look.get())
-                    .whenComplete((_, _) -> {
-                        lastLooks.remove(key, ended);
-                        ended.complete(null);
-                    });
         }
 
         private Key keyOf(Instruction sent) {
@@ -111,11 +92,5 @@ public final class FinalAnswers {
                     sent.to(),
                     sent.obstacle());
         }
-    }
-
-    private static Settlement replayed(Settlement first) {
-        Answer was = first.answer();
-        var again = new Answer(was.status(), was.reason(), was.height(), was.index(), true, was.basis());
-        return new Settlement(first.id(), again, first.salt(), first.stored(), first.appliedAt(), first.similarAt());
     }
 }

@@ -12,18 +12,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Gatherers;
 import meridian.client.Answer;
-import meridian.client.Answers;
-import meridian.client.Await;
 import meridian.client.Reasons;
-import meridian.client.Rival;
 import meridian.client.Status;
-import meridian.client.Turn;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.protocol.operation.Operation;
@@ -31,13 +28,13 @@ import meridian.protocol.proof.Receipt;
 import meridian.protocol.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
-/// What settling one request asks of the ledger, all by one deadline. A future fails as a [Gateway]'s read does.
-final class LedgerCalls {
+/// Reads what a bank's own ids hold, all by one deadline. A future fails as a [Gateway]'s read does.
+public final class LedgerCalls {
     /// An outcome never changes, so it matters not how fresh a read of it is.
-    static final long ANY_HEIGHT = 1;
+    public static final long ANY_HEIGHT = 1;
 
     /// Has the members confirm the height.
-    static final long NEWEST = 0;
+    public static final long NEWEST = 0;
 
     private static final int IDS_AT_ONCE = 8192;
 
@@ -57,25 +54,37 @@ final class LedgerCalls {
 
     private final LongSupplier nanoTime;
     private final Executor executor;
-    private final Await await;
     private final Gateway gateway;
-    private final EarlierPayments earlier;
     private final long deadlineNanos;
     private final Map<Long, CompletableFuture<Integer>> versions = new ConcurrentHashMap<>();
 
-    LedgerCalls(
-            Gateway gateway,
-            EarlierPayments earlier,
-            LongSupplier nanoTime,
-            Executor executor,
-            Await await,
-            Duration timeout) {
+    /// @param executor goes on after an answer, where that is too much for the gateway's loop
+    public LedgerCalls(Gateway gateway, LongSupplier nanoTime, Executor executor, Duration timeout) {
         this.gateway = gateway;
-        this.earlier = earlier;
         this.nanoTime = nanoTime;
         this.executor = executor;
-        this.await = await;
         deadlineNanos = nanoTime.getAsLong() + timeout.toNanos();
+    }
+
+    /// The answer where one of these has failed.
+    ///
+    /// @throws IllegalStateException if that was for no cause that a read may have
+    public static Settlement unavailable(UUID id, Throwable failure) {
+        if (causeOf(failure) instanceof StillOpen open) return new Settlement(id, open.answer(), "");
+        if (causeOf(failure) instanceof UnavailableException)
+            return Settlement.uncertified(id, Status.PENDING, "unavailable");
+        throw new IllegalStateException("a transaction could not be settled", failure);
+    }
+
+    /// The reason, if a read has failed only because an id has no outcome yet, or none that is still known.
+    public static Optional<String> whyStillOpen(Throwable failure) {
+        return causeOf(failure) instanceof StillOpen open
+                ? Optional.of(open.answer().reason())
+                : Optional.empty();
+    }
+
+    private static @Nullable Throwable causeOf(Throwable failure) {
+        return failure instanceof CompletionException ? failure.getCause() : failure;
     }
 
     /// As far as this gateway knows. Such a bank can still read.
@@ -85,21 +94,8 @@ final class LedgerCalls {
     }
 
     /// Brings the gateway's roster and register up to date if it can, in half of the time.
-    CompletableFuture<?> refresh() {
+    public CompletableFuture<?> refresh() {
         return gateway.confirmRoster(timeLeft().dividedBy(2)).handleAsync((roster, _) -> roster, executor);
-    }
-
-    /// Completes once the gateway has proof of version 4 of the rules. It fails as a read does if there is none.
-    CompletableFuture<?> fourthRules() {
-        if (gateway.agents().fourth() != null) return CompletableFuture.allOf();
-        return refresh().thenRun(() -> {
-            if (gateway.agents().fourth() == null)
-                throw new UnavailableException("the gateway has no proof of version 4 of the rules");
-        });
-    }
-
-    CompletableFuture<Answers> submit(byte[] packed, List<Rival> rivals, @Nullable Turn turn) {
-        return gateway.submit(packed, rivals, turn, await, timeLeft()).thenApplyAsync(answers -> answers, executor);
     }
 
     CompletableFuture<Answer> submit(Operation operation) {
@@ -107,11 +103,11 @@ final class LedgerCalls {
     }
 
     /// Submits operations in this order, and fails unless each gets a certified outcome, or another has its id.
-    CompletableFuture<List<Answer>> certified(List<Operation> operations) {
+    public CompletableFuture<List<Answer>> certified(List<Operation> operations) {
         var all = new ArrayList<Answer>(operations.size());
         CompletableFuture<Void> done = CompletableFuture.allOf();
         for (List<Operation> some : windowsOf(operations)) {
-            done = done.thenCompose(_ -> gateway.submit(some, await, timeLeft()))
+            done = done.thenCompose(_ -> gateway.submit(some, timeLeft()))
                     .thenAcceptAsync(
                             answers -> {
                                 for (int i = 0; i < some.size(); i++) all.add(requireCertified(answers.get(i)));
@@ -130,23 +126,20 @@ final class LedgerCalls {
         return future.thenApplyAsync(value -> value, executor);
     }
 
-    /// Those of which this gateway knows an id to be used, without asking anyone. It may miss any.
-    <T> CompletableFuture<List<T>> knownAmong(List<T> some, Function<T, List<UUID>> idsOf) {
-        Set<T> known = ConcurrentHashMap.newKeySet();
-        var looks = new ArrayList<CompletableFuture<?>>();
-        for (T each : some) {
-            looks.add(gateway.knowsAny(idsOf.apply(each), timeLeft()).thenAccept(isKnown -> {
-                if (isKnown) known.add(each);
-            }));
-        }
-        return CompletableFuture.allOf(looks.toArray(CompletableFuture<?>[]::new))
-                .handleAsync((_, _) -> some.stream().filter(known::contains).toList(), executor);
+    /// Those that this gateway knows to be used, without asking anyone. It may miss any.
+    public CompletableFuture<Set<UUID>> knownAmong(List<UUID> ids) {
+        return among(ids, some -> gateway.knownAmong(some, timeLeft()));
     }
 
-    CompletableFuture<Set<UUID>> usedAmong(List<UUID> ids, long minHeight) {
+    public CompletableFuture<Set<UUID>> usedAmong(List<UUID> ids, long minHeight) {
+        return among(ids, some -> usedPositions(some, minHeight));
+    }
+
+    /// A window at a time, since each takes one turn of the gateway's loop.
+    private CompletableFuture<Set<UUID>> among(List<UUID> ids, Function<List<UUID>, CompletableFuture<BitSet>> look) {
         CompletableFuture<Set<UUID>> all = completedFuture(new HashSet<>());
         for (List<UUID> some : windowsOf(ids)) {
-            all = all.thenCompose(used -> usedPositions(some, minHeight)
+            all = all.thenCompose(used -> look.apply(some)
                     .thenApplyAsync(
                             positions -> {
                                 positions.stream().forEach(position -> used.add(some.get(position)));
@@ -155,13 +148,6 @@ final class LedgerCalls {
                             executor));
         }
         return all;
-    }
-
-    /// In half of the time, so that the resends of the same request still get their answers.
-    CompletableFuture<Map<UUID, UUID>> earlier(List<UUID> keys) {
-        if (keys.isEmpty()) return completedFuture(Map.of());
-        return offLoop(completedFuture(keys)
-                .thenCompose(all -> earlier.under(all, timeLeft().dividedBy(2))));
     }
 
     /// A suspended bank may have no writer to ask, and cannot get one.
@@ -173,11 +159,11 @@ final class LedgerCalls {
     }
 
     /// Empty if the id is unused. It waits for an open one's outcome, and fails with [StillOpen] if none comes.
-    CompletableFuture<Optional<Stored>> stored(UUID id) {
+    public CompletableFuture<Optional<Stored>> stored(UUID id) {
         return storedBy(id, ANY_HEIGHT);
     }
 
-    CompletableFuture<Optional<Stored>> storedBy(UUID id, long minHeight) {
+    public CompletableFuture<Optional<Stored>> storedBy(UUID id, long minHeight) {
         return gateway.withOwnFloor().lookup(id, minHeight, timeLeft()).thenCompose(found -> {
             Answer owner = found.answer();
             if (owner == null) return completedFuture(Optional.empty());

@@ -1,11 +1,9 @@
 package meridian.gateway.iso;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /// What one request shares with others that send the same transactions: see [FinalAnswers].
-interface Recollection {
+public interface Recollection {
     /// For transactions that are paid unasked, which the index of ids replays.
     Recollection NONE = new Recollection() {};
 
@@ -17,11 +15,5 @@ interface Recollection {
     /// Keeps a final answer. In place of any other it returns the final one, if that is known.
     default Settlement keep(Instruction sent, Settlement found) {
         return found;
-    }
-
-    /// Begins a look at the ledger once other requests' looks for this transaction have ended, since they may leave
-    /// nothing to look for.
-    default CompletableFuture<Void> inTurn(Instruction sent, Supplier<CompletableFuture<Void>> look) {
-        return look.get();
     }
 }

@@ -1,14 +1,11 @@
 package meridian.gateway.iso;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Answer;
-import meridian.client.Await;
 import meridian.client.Reasons;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
@@ -79,16 +76,19 @@ public final class SaltDeposit {
 
     /// Completes once the keys have the secret of any deposit that the gateway knows of. It fails as a read does.
     public static CompletableFuture<?> learn(SaltKeys keys, Gateway gateway, Loop loop, Duration timeout) {
-        var ledger = new LedgerCalls(
-                gateway, (_, _) -> completedFuture(Map.of()), loop::nanoTime, loop::post, Await.DEFAULT, timeout);
+        var ledger = new LedgerCalls(gateway, loop::nanoTime, loop::post, timeout);
         return keys.deposit().agree(gateway.post(), ledger, false);
     }
 
-    /// Completes once the keys seal with the bank's secret, and fails as [LedgerCalls] do. Unless it may deposit, only
-    /// a
-    /// deposit counts that this gateway knows of, so that no payment waits for one.
-    CompletableFuture<Void> agree(PostAccess access, LedgerCalls ledger, boolean mayDeposit) {
-        if (Basis.at(access).equals(agreedOn) || ledger.isSuspended()) return CompletableFuture.allOf();
+    /// Whether the keys are known to seal with the bank's secret.
+    public boolean isAgreed(PostAccess access) {
+        return Basis.at(access).equals(agreedOn);
+    }
+
+    /// Completes once they do, and fails as [LedgerCalls] do. Unless it may deposit, only a deposit counts that this
+    /// gateway knows of, so that no payment waits for one.
+    public CompletableFuture<Void> agree(PostAccess access, LedgerCalls ledger, boolean mayDeposit) {
+        if (isAgreed(access) || ledger.isSuspended()) return CompletableFuture.allOf();
         Box own;
         try {
             own = boxAt(access);
@@ -97,9 +97,11 @@ public final class SaltDeposit {
                     ? CompletableFuture.failedFuture(pending(Reasons.KEY_UNAVAILABLE))
                     : CompletableFuture.allOf();
         }
-        List<UUID> ids = List.of(own.id);
-        return (mayDeposit ? completedFuture(ids) : ledger.knownAmong(ids, List::of))
-                .thenCompose(due -> due.isEmpty() ? CompletableFuture.allOf() : tryEach(keys.secrets(), own, ledger));
+        if (mayDeposit) return tryEach(keys.secrets(), own, ledger);
+        return ledger.knownAmong(List.of(own.id))
+                .exceptionally(_ -> Set.of())
+                .thenCompose(
+                        known -> known.isEmpty() ? CompletableFuture.allOf() : tryEach(keys.secrets(), own, ledger));
     }
 
     private synchronized Box boxAt(PostAccess access) {

@@ -55,7 +55,7 @@ public final class SaltKeys {
         return sealing.seal(content);
     }
 
-    SaltDeposit deposit() {
+    public SaltDeposit deposit() {
         return deposit;
     }
 

@@ -32,6 +32,17 @@ public record Settlement(
         return new Settlement(id, Answer.uncertified(status, reason), "");
     }
 
+    public static Settlement underWay(UUID id) {
+        return uncertified(id, Status.PENDING, Obstacle.UNDER_WAY.label());
+    }
+
+    /// For any call but the one that made it.
+    public Settlement asReplay() {
+        if (!answer.status().isCertified() || answer.replayed()) return this;
+        var again = new Answer(answer.status(), answer.reason(), answer.height(), answer.index(), true, answer.basis());
+        return new Settlement(id, again, salt, stored, appliedAt, similarAt);
+    }
+
     Settlement thoughApplied(Stored applied) {
         UUID shown = answer.status().isCertified() ? id : applied.id();
         return new Settlement(shown, answer, salt, stored, placeOf(applied), "");

@@ -23,7 +23,13 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
         return operation.id();
     }
 
-    static Operation pointer(UUID from, UUID to) {
+    /// Whether it is the transfer of a return or a pacs.009, whose message follows it.
+    public boolean announcesMessage() {
+        return operation instanceof Operation.Transfer transfer
+                && IdentifierCheck.announcesMessage(transfer.reference());
+    }
+
+    public static Operation pointer(UUID from, UUID to) {
         var bytes = ByteBuffer.allocate(POINTER_BYTES).put(POINTER);
         bytes.putLong(to.getMostSignificantBits()).putLong(to.getLeastSignificantBits());
         return new Operation.Cancel(from, Reference.of(bytes.array()));

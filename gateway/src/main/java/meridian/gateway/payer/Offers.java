@@ -1,25 +1,19 @@
 package meridian.gateway.payer;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
-import java.util.TreeMap;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.post.Letter;
 import meridian.client.post.Line;
@@ -27,14 +21,16 @@ import meridian.client.post.Post;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.letter.SignedVerdict;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.payer.OpenOffer.OnOffer;
+import meridian.gateway.payer.OpenOffer.Queued;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.port.Loop;
 import meridian.protocol.roster.Roster;
-import meridian.protocol.wire.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/// The payer's side: the offers that wait for a verdict. They are lost with the gateway, and the bank's system then
-/// sends its message again. It belongs to the exchange's loop.
+/// The offers of all of a bank's shards that wait for a verdict. It belongs to the bank's hub, which has the post,
+/// since a verdict names only a `ref` and a payee has one pace. They are lost with the gateway, and the bank's system
+/// then sends its message again.
 public final class Offers {
     /// The ledger's time is proven twice a second.
     private static final long PROOF_AGE_MS = 1_500;
@@ -53,159 +49,124 @@ public final class Offers {
 
     private static final int MOST_ASKED_ABOUT = 20_000;
 
-    /// A verdict, or why there is none.
-    sealed interface Heard {
-        record Said(SignedVerdict verdict, long deadlineMs) implements Heard {}
-
-        record Nothing(Obstacle why) implements Heard {}
-    }
-
     /// What an offer asks for. The directory gives the payee and the account, so a resend may have others.
     public record Terms(Ticket.Ref ref, UUID id, AccountId from, int payee, long amount) {}
 
+    /// A payment's wish to be offered.
+    ///
     /// @param latestMs the deadline to which it may be [prolonged][#prolong]
-    /// @param letterFor writes it with a deadline
     /// @param isForSystem otherwise the payee's gateway answers it
-    record Draft(long deadlineMs, long latestMs, boolean isForSystem, LongFunction<byte[]> letterFor) {}
-
-    /// @param waiting the request that made it, and the resends whose calls are open
-    /// @param letter null until it leaves
-    private record Open(
+    /// @param hasRoom in the [Allowance]
+    /// @param letterFor writes the letter with another deadline
+    /// @param listener hears the verdict, or why there is none
+    record Bid(
             Terms terms,
-            Draft draft,
-            @Nullable Letter letter,
             long deadlineMs,
-            long endNanos,
-            long number,
-            List<CompletableFuture<Heard>> waiting) {}
-
-    private static final Comparator<Open> BY_END =
-            Comparator.comparingLong(Open::endNanos).thenComparingLong(Open::number);
-
-    /// @param lastMs when half of its time is over. It is then refused, which unlike a rejection leaves its id free
-    private record Unsent(Bytes letter, long lastMs) {}
+            long latestMs,
+            boolean isForSystem,
+            boolean hasRoom,
+            byte[] letter,
+            LongFunction<byte[]> letterFor,
+            Consumer<PaymentEvent> listener) {}
 
     /// A payee's system and its gateway each have their own pace.
     private record Answerer(int bank, boolean isSystem) {}
 
     private record Asked(Ticket.Ref ref, long deadlineMs) {}
 
-    private static final class Lane {
-        final PayeePace pace = new PayeePace();
-        final NavigableMap<Open, Unsent> unsent = new TreeMap<>(BY_END);
-
-        /// Whether one has waited in vain since none waited.
-        boolean isSwamped;
-    }
-
     private final Gateway gateway;
     private final Loop loop;
     private final Post post;
-    private final Map<Ticket.Ref, Open> open = new HashMap<>();
+    private final Safekeeping safekeeping;
+    private final Map<Ticket.Ref, OpenOffer> open = new HashMap<>();
     private final Map<UUID, List<Terms>> byId = new HashMap<>();
-    private final NavigableSet<Open> byEnd = new TreeSet<>(BY_END);
+    private final NavigableSet<OpenOffer> byEnd = new TreeSet<>(OpenOffer.BY_END);
+    private final SequencedSet<OpenOffer> bySending = new LinkedHashSet<>();
     private final Map<Integer, SignedVerdict.Stamp> lastChecked = new HashMap<>();
-    private final SequencedMap<Ticket.Ref, Long> sentNanos = new LinkedHashMap<>();
-    private final Map<Answerer, Lane> lanes = new LinkedHashMap<>();
+    private final Map<Answerer, PayeeQueue> queues = new LinkedHashMap<>();
     private final SequencedMap<Asked, Long> abandonedFromMs = new LinkedHashMap<>();
     private long opened;
 
-    public Offers(Gateway gateway, Loop loop, Post post) {
+    public Offers(Gateway gateway, Loop loop, Post post, Safekeeping safekeeping) {
         this.gateway = gateway;
         this.loop = loop;
         this.post = post;
+        this.safekeeping = safekeeping;
     }
 
-    /// What a resend hears of the offer that is open, or null if none is. One with other terms has to wait for its
-    /// end.
-    ///
-    /// @param callEnded completes on the loop. The resend then fails with an [UnavailableException], and nothing
-    ///     here keeps it
-    @Nullable
-    CompletableFuture<Heard> join(Terms terms, CompletionStage<?> callEnded) {
-        Open earlier = open.get(terms.ref);
-        if (earlier == null) return null;
-        if (!earlier.terms.equals(terms)) return nothing(Obstacle.UNDER_WAY);
-        var heard = new CompletableFuture<Heard>();
-        earlier.waiting.add(heard);
-        var _ = callEnded.thenRun(() -> {
-            heard.completeExceptionally(new UnavailableException("its call has ended"));
-            earlier.waiting.removeIf(CompletableFuture::isDone);
-        });
-        return heard;
+    /// Any thread may call it.
+    void send(List<Bid> bids) {
+        loop.post(() -> bids.forEach(this::take));
     }
 
-    /// For one that cannot [#join].
-    CompletableFuture<Heard> make(Terms terms, Draft draft, byte[] offer) {
-        long deadlineMs = draft.deadlineMs;
-        if (deadlineMs <= nowMs()) return nothing(Obstacle.TOO_LATE_TO_ASK);
-        if (isSuspended(terms.payee)) return nothing(Obstacle.PAYEE_BANK_SUSPENDED);
-        Lane lane = laneOf(terms, draft);
-        long lifeMs = leftMs(deadlineMs);
-        if (post.isBehind(terms.payee)
-                || (lane.isSwamped && lane.unsent.size() >= lane.pace.window(lifeMs, runningMs())))
-            return nothing(Obstacle.TOO_MANY_OFFERS);
-        var heard = new CompletableFuture<Heard>();
-        Open made = add(
-                terms,
-                draft,
-                null,
-                deadlineMs,
-                loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifeMs),
-                new ArrayList<>(List.of(heard)));
-        lane.unsent.put(made, new Unsent(new Bytes(offer), runningMs() + lifeMs / 2));
-        advance(lane);
-        return heard;
+    /// One with other terms than the offer that is open has to wait for its end.
+    private void take(Bid bid) {
+        OpenOffer earlier = open.get(bid.terms.ref);
+        if (earlier != null && bid.hasRoom && earlier.bid.terms.equals(bid.terms)) {
+            earlier.listeners.add(bid.listener);
+            return;
+        }
+        Obstacle why = earlier != null ? Obstacle.UNDER_WAY : make(bid);
+        if (why != null) bid.listener.accept(new PaymentEvent.NoVerdict(why));
     }
 
-    private void advance(Lane lane) {
-        while (!lane.unsent.isEmpty()) {
-            Open next = lane.unsent.firstKey();
-            Unsent unsent = lane.unsent.firstEntry().getValue();
-            boolean isLate = runningMs() > unsent.lastMs;
-            if (!isLate && !lane.pace.admits(leftMs(next), runningMs())) return;
-            Letter letter = isLate ? null : post.ask(next.terms.payee, unsent.letter.array());
+    /// Null if it is open now, and otherwise why not.
+    private @Nullable Obstacle make(Bid bid) {
+        int payee = bid.terms.payee;
+        long lifeMs = leftMs(bid.deadlineMs);
+        if (!bid.hasRoom) return Obstacle.TOO_MANY_OFFERS;
+        if (!bid.isForSystem) {
+            post.wake(payee, loop.wallMillis() + lifeMs);
+            if (!safekeeping.hasRoomFor(payee)) return Obstacle.TOO_MANY_MESSAGES;
+        }
+        if (bid.deadlineMs <= nowMs()) return Obstacle.TOO_LATE_TO_ASK;
+        if (isSuspended(payee)) return Obstacle.PAYEE_BANK_SUSPENDED;
+        PayeeQueue queue = queues.computeIfAbsent(new Answerer(payee, bid.isForSystem), _ -> new PayeeQueue());
+        if (post.isBehind(payee) || queue.refuses(lifeMs, runningMs())) return Obstacle.TOO_MANY_OFFERS;
+        long endNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifeMs);
+        var offer = new OpenOffer(bid, queue, new Queued(runningMs() + lifeMs / 2), endNanos, opened++);
+        open.put(offer.ref(), offer);
+        byId.computeIfAbsent(bid.terms.id, _ -> new ArrayList<>(1)).add(bid.terms);
+        byEnd.add(offer);
+        queue.add(offer);
+        advance(queue);
+        return null;
+    }
+
+    private void advance(PayeeQueue queue) {
+        for (OpenOffer next = queue.first(); next != null; next = queue.first()) {
+            boolean isLate = next.stage instanceof Queued(long lastMs) && runningMs() > lastMs;
+            if (!isLate && !queue.mayLeave(leftMs(next), runningMs())) return;
+            Letter letter = isLate ? null : post.ask(next.payee(), next.bid.letter);
             if (letter == null) {
-                lane.isSwamped = true;
+                queue.waitedInVain();
                 giveUp(next);
             } else {
-                replace(next, letter, next.deadlineMs);
-                lane.pace.sent(next.terms.ref, runningMs());
+                queue.sent(next, runningMs());
+                sent(next, letter);
             }
         }
-        lane.isSwamped = false;
-        lane.pace.rest();
+    }
+
+    private void sent(OpenOffer offer, Letter letter) {
+        offer.stage = new OnOffer(letter, loop.nanoTime());
+        bySending.addLast(offer);
     }
 
     /// Its payee is not silent, but not ready either. So it is made again with a later deadline, if it may have one.
     public void prolong(int from, Ticket.Ref ref) {
-        Open offer = open.get(ref);
-        if (offer == null || offer.terms.payee != from || offer.letter == null) return;
+        OpenOffer offer = open.get(ref);
+        if (offer == null || offer.payee() != from || !(offer.stage instanceof OnOffer before)) return;
         if (leftMs(offer) > PROLONGED_MS * 3 / 4) return;
-        long deadlineMs = Math.min(offer.draft.latestMs, offer.deadlineMs + PROLONGED_MS - leftMs(offer));
-        Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.draft.letterFor.apply(deadlineMs)) : null;
-        if (letter != null) replace(offer, letter, deadlineMs);
-    }
-
-    private void replace(Open offer, Letter letter, long deadlineMs) {
-        remove(offer);
-        long endNanos = offer.endNanos + TimeUnit.MILLISECONDS.toNanos(deadlineMs - offer.deadlineMs);
-        var _ = add(offer.terms, offer.draft, letter, deadlineMs, endNanos, offer.waiting);
-        sentNanos.put(offer.terms.ref, loop.nanoTime());
-    }
-
-    private Open add(
-            Terms terms,
-            Draft draft,
-            @Nullable Letter letter,
-            long deadlineMs,
-            long endNanos,
-            List<CompletableFuture<Heard>> waiting) {
-        var made = new Open(terms, draft, letter, deadlineMs, endNanos, opened++, waiting);
-        open.put(terms.ref, made);
-        byId.computeIfAbsent(terms.id, _ -> new ArrayList<>(1)).add(terms);
-        byEnd.add(made);
-        return made;
+        long deadlineMs = Math.min(offer.bid.latestMs, offer.deadlineMs + PROLONGED_MS - leftMs(offer));
+        Letter letter = deadlineMs > offer.deadlineMs ? post.ask(from, offer.bid.letterFor.apply(deadlineMs)) : null;
+        if (letter == null) return;
+        post.withdraw(from, before.letter());
+        byEnd.remove(offer);
+        offer.endNanos += TimeUnit.MILLISECONDS.toNanos(deadlineMs - offer.deadlineMs);
+        offer.deadlineMs = deadlineMs;
+        byEnd.add(offer);
+        sent(offer, letter);
     }
 
     public List<Terms> openUnder(UUID id) {
@@ -213,19 +174,21 @@ public final class Offers {
     }
 
     public void answered(Line from, SignedVerdict verdict) {
-        Open offer = open.get(verdict.word().ref());
-        for (boolean isSystem : List.of(true, false)) {
-            Lane lane = lanes.get(new Answerer(from.bank(), isSystem));
-            if (offer == null && lane != null) lane.pace.heardLate(runningMs());
+        OpenOffer offer = open.get(verdict.word().ref());
+        if (offer == null) {
+            for (boolean isSystem : List.of(true, false)) {
+                PayeeQueue queue = queues.get(new Answerer(from.bank(), isSystem));
+                if (queue != null) queue.heardLate(verdict.word().ref(), runningMs());
+            }
+            return;
         }
-        if (offer == null || offer.terms.payee != from.bank() || !isSignedBy(from.bank(), verdict)) return;
+        if (offer.payee() != from.bank() || !isSignedBy(from.bank(), verdict)) return;
         // An acceptance that has lapsed on its way would only use up the id.
         if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
-        if (offer.letter != null) post.answered(offer.letter, from);
-        Lane lane = laneOf(offer.terms, offer.draft);
-        lane.pace.answered(offer.terms.ref, runningMs());
-        close(offer, new Heard.Said(verdict, offer.deadlineMs));
-        advance(lane);
+        if (offer.stage instanceof OnOffer standing) post.answered(standing.letter(), from);
+        offer.queue.answered(offer, runningMs());
+        close(offer, new PaymentEvent.Said(verdict, offer.deadlineMs));
+        advance(offer.queue);
     }
 
     /// Whether no gateway can be taken to look after it any more.
@@ -240,27 +203,23 @@ public final class Offers {
     }
 
     public void tick() {
-        while (!byEnd.isEmpty() && isOver(byEnd.first())) giveUp(byEnd.first());
-        lanes.values().forEach(this::advance);
-        while (!sentNanos.isEmpty() && loop.nanoTime() - sentNanos.firstEntry().getValue() >= REPEAT_NANOS) {
-            Open unanswered = requireNonNull(open.get(sentNanos.firstEntry().getKey()));
-            sentNanos.putLast(unanswered.terms.ref, loop.nanoTime());
-            post.repeat(unanswered.terms.payee, requireNonNull(unanswered.letter));
+        while (!byEnd.isEmpty() && leftMs(byEnd.first()) <= 0) giveUp(byEnd.first());
+        queues.values().forEach(this::advance);
+        while (!bySending.isEmpty()
+                && bySending.getFirst().stage instanceof OnOffer(Letter letter, long sentNanos)
+                && loop.nanoTime() - sentNanos >= REPEAT_NANOS) {
+            post.repeat(bySending.getFirst().payee(), letter);
+            sent(bySending.getFirst(), letter);
         }
     }
 
     /// Ledger time may stand still, and giving up is always safe.
-    private boolean isOver(Open offer) {
-        return offer.deadlineMs <= nowMs() || offer.endNanos - loop.nanoTime() <= 0;
-    }
-
-    private long leftMs(Open offer) {
+    private long leftMs(OpenOffer offer) {
         return Math.min(offer.deadlineMs - nowMs(), TimeUnit.NANOSECONDS.toMillis(offer.endNanos - loop.nanoTime()));
     }
 
     /// The real time until a deadline. One that is still ahead of a clock far beyond the ledger's was set by that
-    /// clock.
-    /// Any thread may call it.
+    /// clock. Any thread may call it.
     long leftMs(long deadlineMs) {
         long ownMs = loop.wallMillis();
         long ledgerMs = nowMs();
@@ -287,34 +246,23 @@ public final class Offers {
         return verdict.isUnderItsStamp();
     }
 
-    private Lane laneOf(Terms terms, Draft draft) {
-        return lanes.computeIfAbsent(new Answerer(terms.payee, draft.isForSystem), _ -> new Lane());
-    }
-
     private long runningMs() {
         return TimeUnit.NANOSECONDS.toMillis(loop.nanoTime());
     }
 
-    private void giveUp(Open offer) {
-        laneOf(offer.terms, offer.draft).pace.ranOut(offer.terms.ref, runningMs());
-        close(offer, new Heard.Nothing(offer.letter == null ? Obstacle.TOO_MANY_OFFERS : Obstacle.PAYEE_SILENT));
+    private void giveUp(OpenOffer offer) {
+        offer.queue.ranOut(offer, runningMs());
+        Obstacle why = offer.stage instanceof Queued ? Obstacle.TOO_MANY_OFFERS : Obstacle.PAYEE_SILENT;
+        close(offer, new PaymentEvent.NoVerdict(why));
     }
 
-    private void close(Open offer, Heard heard) {
-        remove(offer);
-        List.copyOf(offer.waiting).forEach(each -> each.complete(heard));
-    }
-
-    private void remove(Open offer) {
-        open.remove(offer.terms.ref);
-        byId.computeIfPresent(offer.terms.id, (_, all) -> all.remove(offer.terms) && all.isEmpty() ? null : all);
+    private void close(OpenOffer offer, PaymentEvent heard) {
+        Terms terms = offer.bid.terms;
+        open.remove(terms.ref);
+        byId.computeIfPresent(terms.id, (_, all) -> all.remove(terms) && all.isEmpty() ? null : all);
         byEnd.remove(offer);
-        sentNanos.remove(offer.terms.ref);
-        if (offer.letter == null) laneOf(offer.terms, offer.draft).unsent.remove(offer);
-        else post.withdraw(offer.terms.payee, offer.letter);
-    }
-
-    static CompletableFuture<Heard> nothing(Obstacle why) {
-        return completedFuture(new Heard.Nothing(why));
+        bySending.remove(offer);
+        if (offer.stage instanceof OnOffer standing) post.withdraw(terms.payee, standing.letter());
+        offer.listeners.forEach(each -> each.accept(heard));
     }
 }

@@ -17,6 +17,7 @@ import meridian.client.Answer;
 import meridian.client.Status;
 import meridian.client.core.Gateway;
 import meridian.client.post.Line;
+import meridian.client.post.Post;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.SaltDeposit;
 import meridian.gateway.iso.SaltKeys;
@@ -45,15 +46,17 @@ public final class Vouchers {
 
     private final Gateway gateway;
     private final Loop loop;
+    private final Post post;
     private final SaltKeys keys;
     private final Offers offers;
     private final Map<Integer, TokenBucket> byBank = new HashMap<>();
     private final TokenBucket inAll;
     private boolean isLearning;
 
-    public Vouchers(Gateway gateway, Loop loop, SaltKeys keys, Offers offers) {
+    public Vouchers(Gateway gateway, Loop loop, Post post, SaltKeys keys, Offers offers) {
         this.gateway = gateway;
         this.loop = loop;
+        this.post = post;
         this.keys = keys;
         this.offers = offers;
         inAll = bucket(4 * INQUIRIES_PER_SECOND);
@@ -94,9 +97,12 @@ public final class Vouchers {
                         .ifPresent(answer -> show(ticket.ref(), answer, line::reply)));
     }
 
-    /// Gives `send`, on the loop, the letter by which an offer's payee finds what became of its id. Any thread may call
-    /// it. If that fails, the payee asks.
-    void show(Ticket.Ref ref, Answer used, Consumer<byte[]> send) {
+    /// Tells a payee where to find what became of an offer's id. Any thread may call it. If it fails, the payee asks.
+    void show(Ticket.Ref ref, Answer used, int payee) {
+        show(ref, used, letter -> post.tell(payee, letter));
+    }
+
+    private void show(Ticket.Ref ref, Answer used, Consumer<byte[]> send) {
         var hint = new Note.Unpaid(ref, used.height(), used.index(), OperationProof.NO_PASS);
         CompletableFuture<Note> letter = gateway.agents().fourth() == null
                 ? completedFuture(hint)
@@ -107,9 +113,9 @@ public final class Vouchers {
 
     /// Ends an offer that a copy has overtaken, which would otherwise seem to its payee to have come too late. Any
     /// thread may call it.
-    void endAsDuplicate(Ticket ticket, Consumer<byte[]> send) {
+    void endAsDuplicate(Ticket ticket, int payee) {
         var _ = cancel(ticket, Obstacle.PAID_UNDER_ANOTHER_ID).thenAccept(answer -> {
-            if (answer.status().isCertified()) show(ticket.ref(), answer, send);
+            if (answer.status().isCertified()) show(ticket.ref(), answer, payee);
         });
     }
 

@@ -1,2 +1,3 @@
-/// The paying side of a payment by message: it offers each transaction, and settles it by the verdict.
+/// The paying side of ISO 20022 messages. [meridian.gateway.payer.PaymentMachine] has the rules, and the rest carries
+/// them out on shards: see `journal/payer.md`.
 package meridian.gateway.payer;

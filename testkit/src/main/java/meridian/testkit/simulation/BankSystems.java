@@ -40,13 +40,13 @@ import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltDeposit;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.StatusRequest;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Reach;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.payer.BankPayer;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.Fate;
@@ -105,7 +105,8 @@ public final class BankSystems {
 
         @Override
         public Exchange exchange(Gateway view, Loop share, Shards shards, CreditIndex credits) {
-            return new Exchange(view, share, shards, dice.fork(), credits, letters, keys, () -> translator(core, loop));
+            var means = new BankPayer.Means(keys, finals, null);
+            return new Exchange(view, share, shards, dice.fork(), credits, letters, means, () -> translator(core, loop));
         }
 
         @Override
@@ -133,8 +134,8 @@ public final class BankSystems {
             if (!spool.tables.failsViews || !(cause instanceof UnavailableException)) throw cause;
         }
 
-        Settler settler() {
-            return new Settler(core, keys, new FeedSearch(core), finals, null, loop::nanoTime, loop::post);
+        BankPayer.Caller caller(Duration timeout) {
+            return new BankPayer.Caller(Await.DEFAULT, timeout, loop::post);
         }
     }
 
@@ -264,7 +265,8 @@ public final class BankSystems {
                             .map(listed)
                             .toList();
                     return life.exchange()
-                            .pay(life.settler(), payments, posted.cuttings(), Await.DEFAULT, timeout)
+                            .pay(payments, posted.cuttings(), life.caller(timeout))
+                            .settled()
                             .thenApply(settled -> Map.entry(
                                     settled.settlements().getFirst().answer(),
                                     settled.entries(payments).toList().getFirst()));
@@ -297,13 +299,7 @@ public final class BankSystems {
         call(
                 gateway,
                 life -> life.exchange()
-                        .giveBack(
-                                life.settler(),
-                                translator(life.core, life.loop),
-                                returns,
-                                posted.cuttings(),
-                                Await.DEFAULT,
-                                timeout),
+                        .giveBack(translator(life.core, life.loop), returns, posted.cuttings(), life.caller(timeout)),
                 settled -> {
                     var _ = consortium
                             .checker()
@@ -345,7 +341,7 @@ public final class BankSystems {
         call(
                 gateway,
                 life -> life.exchange()
-                        .statusOf(life.settler(), translator(life.core, life.loop), request, timeout)
+                        .statusOf(translator(life.core, life.loop), request, timeout, life.loop::post)
                         .thenApply(Pacs002.Entry::verdict)
                         .exceptionallyCompose(failure -> failure.getCause() instanceof UnavailableException
                                 ? completedFuture(Verdict.pending("unavailable"))
@@ -485,7 +481,7 @@ public final class BankSystems {
     }
 
     private static Translator translator(Gateway core, Loop loop) {
-        Payers payers = Settler.payersAt(core);
+        Payers payers = BankPayer.payersAt(core);
         var account = new AccountId(core.bank(), core.bank() == OfferTraffic.PAYEE ? PAYEE : PAYER);
         return new Translator(
                 Directory.of(payers.roster()),

@@ -16,7 +16,6 @@ import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
-import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
@@ -25,8 +24,9 @@ import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.Settler;
+import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.payer.BankPayer;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
@@ -56,7 +56,7 @@ record MessageDesk(World world, int bank) {
     void post(SimGateway gateway, String pacs008, Listing listing, Duration timeout, Consumer<String> then) {
         if (!gateway.isUp()) return;
         Document document = Pacs008.read(new ByteArrayInputStream(pacs008.getBytes(UTF_8)), Integer.MAX_VALUE);
-        Payers payers = Settler.payersAt(gateway.core());
+        Payers payers = BankPayer.payersAt(gateway.core());
         List<Payment> payments = new Translator(
                         Directory.of(payers.roster()), payers, Route.INSTANT_LIMIT, AFTER_EVERY_DATE)
                 .translate(document.messages());
@@ -67,15 +67,10 @@ record MessageDesk(World world, int bank) {
                 .toList();
         instructions.forEach(instruction -> announce(instruction, payers, gateway));
         gateway.process().run(() -> {
-            var _ = new Settler(
-                            gateway.core(),
-                            KEYS,
-                            new FeedSearch(gateway.core()),
-                            new FinalAnswers(),
-                            null,
-                            world.scheduler()::nowNanos,
-                            Runnable::run)
-                    .settle(instructions, Rejecting.ALL, null, Await.DEFAULT, timeout)
+            var caller = new BankPayer.Caller(Await.DEFAULT, timeout, Runnable::run);
+            var _ = gateway.payerOfUnasked(KEYS)
+                    .payUnasked(instructions, Rejecting.ALL, null, caller)
+                    .thenApply(Settled::settlements)
                     // A step of its own, since a future would swallow a failed check.
                     .whenComplete((settlements, failure) -> world.scheduler().after(Duration.ZERO, () -> {
                         if (failure != null) throw new AssertionError(gateway + " failed a message", failure);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +28,10 @@ import meridian.client.core.Gateway;
 import meridian.client.core.GatewayListener;
 import meridian.client.core.port.Environment;
 import meridian.client.core.port.Heap;
+import meridian.gateway.iso.FinalAnswers;
+import meridian.gateway.iso.SaltKeys;
+import meridian.gateway.payer.BankPayer;
+import meridian.gateway.shard.Shards;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.PublicKey;
 import meridian.protocol.message.Message;
@@ -59,6 +64,7 @@ public final class SimGateway extends Host {
     private final List<CompletableFuture<?>> calls = new ArrayList<>();
     private @Nullable SimIndex index;
     private @Nullable Gateway core;
+    private Map.@Nullable Entry<Gateway, BankPayer> unasked;
     private Network connections = (_, _) -> {};
     private Supplier<Heap.Budgets> budgets = () -> Heap.Budgets.of(Long.MAX_VALUE);
     private SimSpool spool = new SimSpool();
@@ -86,6 +92,17 @@ public final class SimGateway extends Host {
     /// A further loop of the running process.
     public Loop loop(String name) {
         return process().loop(name);
+    }
+
+    /// What the running process has for transactions that are paid unasked, with the keys of its first call.
+    public BankPayer payerOfUnasked(SaltKeys keys) {
+        Gateway running = core();
+        if (unasked == null || !unasked.getKey().equals(running)) {
+            var shards = new Shards(List.of(loop("shard-0"), loop("shard-1")));
+            var means = new BankPayer.Means(keys, new FinalAnswers(), null);
+            unasked = Map.entry(running, new BankPayer(running, shards, means, new FeedSearch(running)));
+        }
+        return unasked.getValue();
     }
 
     /// Whether it takes writes and sees certificates.

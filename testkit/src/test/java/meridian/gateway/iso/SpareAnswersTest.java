@@ -7,17 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.gateway.iso.Decider.Rejecting;
+import meridian.gateway.payer.BankPayer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
-import meridian.testkit.simulation.FeedSearch;
 import meridian.testkit.simulation.SimBank;
 import meridian.testkit.simulation.SimGateway;
 import meridian.testkit.simulation.Simulation;
@@ -75,27 +74,17 @@ class SpareAnswersTest {
         var _ = consortium.awaitCertificate(
                 bank.submit(rejection.operation(keys.seal(Hash.ZERO), Payers.of(consortium.genesis()))));
 
-        List<Settlement> said = bank.awaitRead(_ -> settler()
-                .askAndSettle(
-                        List.of(announcement),
-                        new Asking.Nobody((decision, _) -> CompletableFuture.completedFuture(decision)),
-                        Await.DEFAULT,
-                        ofSeconds(2),
-                        new CompletableFuture<>()));
+        Settlement said = bank.awaitRead(_ -> payer().payReturn(
+                        announcement,
+                        (_, _, goOn) -> goOn.run(),
+                        new BankPayer.Caller(Await.DEFAULT, ofSeconds(2), Runnable::run)));
 
-        assertTrue(said.getFirst().answer().status().isCertified(), said::toString);
-        assertTrue(said.getFirst().warning().contains("already applied"), said::toString);
+        assertTrue(said.answer().status().isCertified(), said::toString);
+        assertTrue(said.warning().contains("already applied"), said::toString);
     }
 
-    private Settler settler() {
-        return new Settler(
-                spare.core(),
-                keys,
-                new FeedSearch(spare.core()),
-                new FinalAnswers(),
-                null,
-                () -> consortium.now().toNanos(),
-                Runnable::run);
+    private BankPayer payer() {
+        return spare.payerOfUnasked(keys);
     }
 
     private Instruction transaction(UUID id) {
@@ -119,7 +108,8 @@ class SpareAnswersTest {
     }
 
     private List<Answer> atTheSpare(List<Instruction> sent, Duration timeout) {
-        return bank.awaitRead(_ -> settler().settle(sent, Rejecting.PERMANENT, null, Await.COMMIT, timeout)).stream()
+        var caller = new BankPayer.Caller(Await.COMMIT, timeout, Runnable::run);
+        return bank.awaitRead(_ -> payer().payUnasked(sent, Rejecting.PERMANENT, null, caller)).settlements().stream()
                 .map(Settlement::answer)
                 .toList();
     }

@@ -79,7 +79,7 @@ class AlikeKeysTest {
                 "protocol.witness.Place",
                 "replica.pool.BankQueue$Position",
                 "replica.follower.SearchQueue$Asked",
-                "gateway.exchange.Ticket$Ref",
+                "gateway.letter.Ticket$Ref",
                 "gateway.iso.Agent"
             })
     void whatPeersChooseAsKeysHasAnOrder(String name) throws ClassNotFoundException {

@@ -20,8 +20,8 @@ import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
-import meridian.gateway.iso.Settler;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.payer.BankPayer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -186,7 +186,7 @@ class SpellingsApiTest extends FollowUpsOverHttp {
 
     /// As `submit` sends it.
     private String statusOfTranslated(String xml) throws Exception {
-        var payers = Settler.payersAt(ledger.gatewayOf("B01"));
+        var payers = BankPayer.payersAt(ledger.gatewayOf("B01"));
         List<Payment> payments = new Translator(
                         Directory.of(payers.roster()), payers, Route.INSTANT_LIMIT, System.currentTimeMillis())
                 .translate(Pacs008.read(xml.getBytes(UTF_8), null, 1).messages());

@@ -269,10 +269,17 @@ public final class Reads implements Guests.Lookups {
         if (!tenure.trustsIndex() || (!hasIndexed && !tenure.knowsAllUpTo(last))) {
             return later("the gateway is behind its chain");
         }
-        var used = new BitSet();
-        for (int i = 0; i < ids.size(); i++) used.set(i, tenure.ids().knows(ids.get(i)));
+        BitSet used = knownAmong(ids);
         // An index that has just failed knows nothing.
         return whileLive(() -> tenure.trustsIndex() ? completedFuture(used) : later("the index is being repaired"));
+    }
+
+    public BitSet knownAmong(List<UUID> ids) {
+        var known = new BitSet();
+        for (int i = 0; i < ids.size(); i++) {
+            if (tenure.ids().knows(ids.get(i))) known.set(i);
+        }
+        return known;
     }
 
     public CompletableFuture<Long> expiryOf(Operation.Hold hold, long minHeight, long deadlineNanos) {

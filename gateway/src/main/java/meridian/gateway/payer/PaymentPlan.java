@@ -1,0 +1,50 @@
+package meridian.gateway.payer;
+
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import meridian.gateway.iso.Decider;
+import meridian.gateway.iso.Decision;
+import meridian.gateway.iso.Instruction;
+import meridian.protocol.operation.Operation;
+import org.jspecify.annotations.Nullable;
+
+/// All that can be worked out of one transaction before the ledger is asked. The caller's thread does that.
+///
+/// @param decision for the case that none of its ids is used
+/// @param ids see [Decider#idsOf]
+/// @param earlierKeys see [Decider#earlierKeysOf]
+/// @param claim see [Decider#claimOfCrowd]
+/// @param write of that decision, if it is paid unasked. A whole file is on one shard, which other banks share
+/// @param text null unless it is paid by offer
+record PaymentPlan(
+        Instruction sent,
+        Decision decision,
+        List<UUID> ids,
+        List<UUID> earlierKeys,
+        @Nullable Operation claim,
+        @Nullable SealedWrite write,
+        @Nullable Text text) {
+    /// What its payee is to get.
+    ///
+    /// @param latestMs the deadline to which its offer may be prolonged
+    /// @param seemsSuspended whether the payee was, by the roster that the call found
+    record Text(int payee, byte[] xml, long latestMs, boolean seemsSuspended) {}
+
+    static PaymentPlan of(Instruction sent, @Nullable Text text, PayTerms terms) {
+        Decider decider = terms.decider();
+        Decision decision = decider.decide(sent);
+        List<UUID> ids = decider.idsOf(sent);
+        SealedWrite write = terms.isUnasked() && decision instanceof Decision.Write unasked
+                ? SealedWrite.of(unasked, terms.keys().seal(unasked.content()), decider, ids, Set.of())
+                : null;
+        return new PaymentPlan(
+                sent,
+                decision,
+                ids,
+                decider.earlierKeysOf(sent),
+                decider.claimOfCrowd(sent).orElse(null),
+                write,
+                text);
+    }
+}

@@ -1,0 +1,25 @@
+package meridian.gateway.payer;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import meridian.gateway.iso.Decider;
+import meridian.gateway.iso.Decision;
+import meridian.gateway.iso.Seal;
+import meridian.protocol.operation.Operation;
+
+/// A transfer or a rejection, ready to be submitted. Both carry their transaction's [Seal], so the gateway's index of
+/// ids replays a true resend by itself.
+///
+/// @param rivals its other ids that were found unused, since a copy may take one before it is signed
+record SealedWrite(Operation operation, String salt, List<UUID> rivals) {
+    /// @param weighed the used ids that the decision has taken into account
+    static SealedWrite of(Decision.Write write, Seal seal, Decider decider, List<UUID> ids, Set<UUID> weighed) {
+        var rivals = new ArrayList<UUID>(ids.size());
+        for (UUID id : ids) {
+            if (!id.equals(write.id()) && !weighed.contains(id)) rivals.add(id);
+        }
+        return new SealedWrite(write.operation(seal, decider.payers()), seal.salt(), rivals);
+    }
+}

@@ -1,0 +1,83 @@
+package meridian.testkit.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static meridian.testkit.scenario.Correspondents.LONG;
+import static meridian.testkit.scenario.Correspondents.offerOf;
+import static meridian.testkit.simulation.OfferTraffic.PAYEE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.gateway.iso.Pacs002;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Ticket;
+import meridian.protocol.message.ClientMessage;
+import org.junit.jupiter.api.Test;
+
+/// A resend joins the payment that is under way, and hears its end.
+class JoinedResendsTest {
+    private final Correspondents banks = new Correspondents();
+    private final List<Pacs002.Entry> answers = new ArrayList<>();
+    private final String xml = banks.systems.pacs008(offerOf(1), PAYEE, 1);
+
+    @Test
+    void itAsksNoNodeAndGetsTheSignedVerdict() {
+        Ticket ticket = banks.offered(1, xml);
+        resend();
+        banks.systems.judge(banks.payee, ticket, "");
+        var slow = banks.consortium
+                .network()
+                .hold(each -> each.from().equals(banks.payer.name()) && each.carries(ClientMessage.Submit.class));
+        banks.consortium.runFor(ofMillis(500));
+        // A gateway that keeps the promise asks nothing.
+        var _ = banks.consortium
+                .network()
+                .hold(each -> each.from().equals(banks.payer.name()) && each.carries(ClientMessage.Query.class))
+                .mayMiss();
+        resend();
+        slow.end();
+
+        banks.consortium.await("both answers", () -> answers.size() == 2);
+        for (Pacs002.Entry each : answers) {
+            assertEquals(Verdict.PAID, each.verdict());
+            assertFalse(each.payeeVerdict().isEmpty());
+        }
+    }
+
+    /// The first call's time ends 5 s after the deadline, with its transfer still unordered.
+    @Test
+    void itOutlivesTheTimeOfTheCallThatItHasJoined() {
+        banks.systems.judge(banks.payee, banks.offered(1, xml), "AC04");
+        var slow = banks.consortium
+                .network()
+                .hold(each -> each.from().equals(banks.payer.name()) && each.carries(ClientMessage.Submit.class));
+        banks.consortium.runFor(ofSeconds(10));
+        resend();
+        banks.consortium.runFor(ofSeconds(4));
+        assertEquals(List.of(), answers);
+        slow.end();
+
+        banks.consortium.await("its answer", () -> !answers.isEmpty());
+        assertEquals("AC04", answers.getFirst().verdict().code());
+    }
+
+    @Test
+    void ofTwoInABulkWithOneUetrOnlyTheFirstIsOffered() {
+        String second =
+                xml.replaceAll("(?s).*</GrpHdr>|</FIToFICstmrCdtTrf>", "").replace("<Id>22<", "<Id>23<");
+        String bulk = xml.replace("<NbOfTxs>1", "<NbOfTxs>2")
+                .replace("</FIToFICstmrCdtTrf>", second + "</FIToFICstmrCdtTrf>");
+        Ticket ticket = banks.offered(1, bulk);
+        banks.systems.judge(banks.payee, ticket, "");
+        banks.consortium.runFor(ofSeconds(1));
+
+        assertEquals(List.of("ACSC 1"), banks.take(banks.payee));
+        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(1), xml));
+    }
+
+    private void resend() {
+        banks.systems.send(banks.payer, offerOf(1), xml, LONG, answers::add);
+    }
+}
