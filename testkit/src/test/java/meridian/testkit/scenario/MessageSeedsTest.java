@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +70,9 @@ class MessageSeedsTest {
         final Set<String> owed = new TreeSet<>();
         final Set<String> acknowledged = new HashSet<>();
         final Map<String, Pacs002.Entry> reports = new LinkedHashMap<>();
+        final Map<String, Duration> droppedAt = new HashMap<>();
         boolean stores;
+        boolean isClosing;
 
         Run(long seed) {
             consortium = Simulation.withSeed(seed)
@@ -108,9 +111,11 @@ class MessageSeedsTest {
                 work();
             }
             stores = true;
+            isClosing = true;
             for (int i = 0; i < ROUNDS && !(open.isEmpty() && acknowledged.containsAll(owed)); i++) work();
 
             assertEquals(Set.of(), open.keySet(), "these never became final");
+            while (!acknowledged.containsAll(owed) && owed.stream().allMatch(this::isTakenOrStillComing)) work();
             assertTrue(owed.stream().anyMatch(each -> each.startsWith("pacs.004")), "no return was paid");
             owed.removeAll(acknowledged);
             assertEquals(Set.of(), owed, "these are lost");
@@ -118,6 +123,14 @@ class MessageSeedsTest {
             consortium.runFor(ofSeconds(10));
             reports.forEach(this::assertProven);
             assertAnAcceptedOfferIsPaid();
+        }
+
+        /// A system drops a fifth of its pages to the end, and can by chance drop every one that has some message. That
+        /// must then come again, as soon as it had to at first.
+        boolean isTakenOrStillComing(String message) {
+            Duration dropped = droppedAt.get(message);
+            return acknowledged.contains(message)
+                    || (dropped != null && consortium.now().minus(dropped).compareTo(ROUND.multipliedBy(ROUNDS)) < 0);
         }
 
         void assertProven(String message, Pacs002.Entry status) {
@@ -216,6 +229,8 @@ class MessageSeedsTest {
             systems.poll(at, 0, ofSeconds(1), page -> {
                 boolean isStored = stores && dice.chance(0.8);
                 if (isStored) page.messages().forEach(message -> acknowledged.add(nameOf(message)));
+                else if (isClosing)
+                    page.messages().forEach(message -> droppedAt.put(nameOf(message), consortium.now()));
                 systems.poll(at, isStored ? page.ack() : 0, ofSeconds(dice.chance(0.2) ? 60 : 0), _ -> {});
             });
         }
