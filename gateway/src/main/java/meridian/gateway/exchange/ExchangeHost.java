@@ -5,15 +5,10 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import meridian.gateway.iso.FinalAnswers;
-import meridian.gateway.payer.BankPayer;
-import meridian.gateway.store.LetterShelf;
-
-import java.time.ZoneId;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -21,6 +16,7 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.client.host.HostedGateway;
 import meridian.client.view.FeedReader;
+import meridian.gateway.iso.FinalAnswers;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.letter.Unreadable;
@@ -91,9 +87,9 @@ public final class ExchangeHost implements AutoCloseable {
         return unasked;
     }
 
-    /// A life opens its store as it begins, which no shard may wait for.
+    /// A life signs its card as it begins, which no shard may wait for.
     private CompletableFuture<Map<UUID, UUID>> earlierPayments(List<UUID> wanted, Duration timeout) {
-        return CompletableFuture.supplyAsync(this::exchange, LetterShelf.CALLERS)
+        return CompletableFuture.supplyAsync(this::exchange)
                 .thenCompose(living -> living.earlierPayments(wanted, timeout));
     }
 

@@ -106,7 +106,8 @@ public final class BankSystems {
         @Override
         public Exchange exchange(Gateway view, Loop share, Shards shards, CreditIndex credits) {
             var means = new BankPayer.Means(keys, finals, null);
-            return new Exchange(view, share, shards, dice.fork(), credits, letters, means, () -> translator(core, loop));
+            return new Exchange(
+                    view, share, shards, dice.fork(), credits, letters, means, () -> translator(core, loop));
         }
 
         @Override
