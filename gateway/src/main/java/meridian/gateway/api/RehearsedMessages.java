@@ -21,7 +21,7 @@ import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
-import meridian.gateway.iso.Settler;
+import meridian.gateway.payer.BankPayer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Outcome;
 import meridian.server.http.Response;
@@ -64,7 +64,7 @@ final class RehearsedMessages {
         Document document = Pacs008.readAndKeep(call.request().body(), null, 1).document();
         List<Payment> payments = call.tenant().translator().translate(document.messages());
         int bank = call.gateway().bank();
-        var decider = new Decider(Settler.payersAt(call.gateway()), bank, Rejecting.ALL, Past.ASSUMED);
+        var decider = new Decider(BankPayer.payersAt(call.gateway()), bank, Rejecting.ALL, Past.ASSUMED);
         List<Settlement> settlements = payments.stream()
                 .map(payment -> settle(payment.instructionAt(bank), decider))
                 .toList();
@@ -75,7 +75,7 @@ final class RehearsedMessages {
 
     private static Settlement settle(Instruction instruction, Decider decider) {
         Decision decision = decider.decide(instruction);
-        if (!(decision instanceof Decision.Write write)) return Settler.underWay(decision.id());
+        if (!(decision instanceof Decision.Write write)) return Settlement.underWay(decision.id());
         Seal seal = NOBODYS_KEYS.seal(write.content());
         var _ = decider.idsOf(instruction);
         return new Settlement(write.operation(seal, decider.payers()).id(), APPLIED, seal.salt());
