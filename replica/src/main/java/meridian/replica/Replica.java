@@ -27,6 +27,7 @@ import meridian.protocol.proof.BlockResults;
 import meridian.protocol.proof.EpochChain;
 import meridian.protocol.roster.Node;
 import meridian.protocol.roster.Role;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.vote.Certificate;
 import meridian.protocol.vote.Commit;
 import meridian.protocol.wire.Bytes;
@@ -121,10 +122,14 @@ public final class Replica implements Part {
         return state != null && state.hasNewForms();
     }
 
-    /// Letters between banks are the first thing that a node gives up.
+    /// Letters between banks are the first thing that a node gives up. But the only standby carries them while it
+    /// catches up, since members that are strained would leave them no way at all.
     private PostOffice.Duty postDutyOf(String name) {
-        if (!catchup.isCurrent() || ordering.isStrained()) return PostOffice.Duty.NONE;
-        Role role = follower.status().roster().roleOf(name);
+        Roster roster = follower.status().roster();
+        Role role = roster.roleOf(name);
+        if (ordering.isStrained()) return PostOffice.Duty.NONE;
+        if (!catchup.isCurrent() && !(role == Role.STANDBY && roster.nodes(role).size() == 1))
+            return PostOffice.Duty.NONE;
         if (role == Role.STANDBY) return PostOffice.Duty.STANDBY;
         return role == Role.CORE ? PostOffice.Duty.MEMBER : PostOffice.Duty.NONE;
     }

@@ -43,7 +43,7 @@ public final class PostOffice implements Part {
 
     /// What a node can spare for letters.
     public enum Duty {
-        /// A watcher, or a node that is behind or strained.
+        /// A watcher, a member that is strained, or a node that is behind and is not the only standby.
         NONE(0),
         /// Gateways turn to members only for what no standby carries.
         MEMBER(32 << 20),

@@ -160,6 +160,26 @@ class PostTest {
         assertEquals(Set.of("gateway", "standby"), carriers);
     }
 
+    /// Members carry nothing while they are strained, which a process that starts beside them can cause.
+    @Test
+    void theOnlyStandbyRelaysBeforeItHasItsState() {
+        var consortium = small(1).start();
+        consortium.runFor(Duration.ofSeconds(2));
+        var _ = consortium
+                .network()
+                .drop(sent -> sent.from().startsWith("core") && sent.message() instanceof PostMessage);
+        SimNode standby = consortium.nodes(Role.STANDBY).getFirst();
+        standby.kill();
+        standby.start();
+        standby.holdUp("snapshot", Duration.ofMinutes(1));
+
+        Clerk payee = clerk(consortium, 1);
+        clerk(consortium, 0).send(1, "first");
+
+        consortium.within(Duration.ofSeconds(3)).await("the letter", () -> payee.heard.contains("0: first"));
+        assertFalse(standby.replica().catchup().isCurrent());
+    }
+
     @Test
     void membersRelayIfEveryStandbyLies() {
         var consortium = small(2).start();
