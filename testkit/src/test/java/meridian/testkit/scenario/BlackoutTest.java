@@ -98,6 +98,32 @@ class BlackoutTest {
                 .forEach(deadline::awaitCertificate);
     }
 
+    /// Members first finalize what their journals hold, so an opening follows on batches that its gateway must fetch.
+    /// It may first have to wait for the end of one question that it asked in the outage.
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 3300, 3600, 3900, 4200, 4500, 6000, 6300, 6600, 7000})
+    void theFailuresOfTheOutageDoNotDelayAnOpener(int quorumAfterMillis) {
+        Consortium consortium =
+                Simulation.withSeed(quorumAfterMillis).cores(4).banks(7).start();
+        var traffic = consortium.startTraffic(5000);
+        consortium.runFor(ofSeconds(1));
+        consortium.hosts().forEach(Host::cutPower);
+        traffic.stop();
+
+        consortium.hosts().forEach(Host::start);
+        consortium.members().subList(0, 2).forEach(member -> member.holdUp("snapshot", ofMillis(quorumAfterMillis)));
+        consortium.runFor(ofMillis(quorumAfterMillis));
+        long before = consortium.height();
+        consortium.within(Plots.PROMISED).await("new blocks", () -> consortium.height() > before);
+
+        consortium
+                .within(ofMillis(400))
+                .await(
+                        "every gateway to write",
+                        () -> consortium.banks().stream()
+                                .allMatch(bank -> bank.gateway().core().status().state() == GatewayState.WRITING));
+    }
+
     /// A cold process with many banks reads what the members send this late.
     @ParameterizedTest
     @ValueSource(ints = {300, 600, 900})

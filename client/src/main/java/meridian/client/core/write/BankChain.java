@@ -173,8 +173,7 @@ public final class BankChain {
         marker = new Marker(head, result.height(), result.hash());
         voucher = certificate;
         vouchedAt(certificate.statement().height());
-        failures.reset();
-        nextPullNanos = loop.nanoTime();
+        forgetFailures();
         // An opening weighs one, so that a long run of them is paced too.
         int weight = Math.max(1, link.batch().count());
         if (unindexedOperations == 0) indexedNanos = loop.nanoTime();
@@ -270,7 +269,7 @@ public final class BankChain {
         headSeen = true;
         headsSeen++;
         shownHeight = Math.max(shownHeight, anchor.commit().height());
-        knownLength = Math.max(knownLength, sequence);
+        sawLength(sequence);
         if (sequence > shownHead.sequence()) shownHead = state.head();
         listener.sawHead(state.head());
         listener.advanced();
@@ -278,7 +277,14 @@ public final class BankChain {
 
     /// A certified result shows that the chain is at least this long.
     void sawLength(long sequence) {
+        // Pulls that failed while there was nothing to fetch, as in an outage, are no reason to wait now.
+        if (length() >= knownLength && sequence > length()) forgetFailures();
         knownLength = Math.max(knownLength, sequence);
+    }
+
+    private void forgetFailures() {
+        failures.reset();
+        nextPullNanos = loop.nanoTime();
     }
 
     /// Pulls what is known to be missing, no faster than the index takes it.
