@@ -136,6 +136,15 @@ tests:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 8m
         exp_samples: [{ labels: '{alertname="MeridianViewsSkipped", instance="b"}', value: 1 }]
+  - name: an inbox alerts only if it stays behind
+    interval: 1m
+    input_series:
+      - { series: 'meridian_gateway_inbox_behind{bank="B01"}', values: 1x5 }
+      - { series: 'meridian_gateway_inbox_behind{bank="B02"}', values: 0 0 0 0 1 1 }
+    promql_expr_test:
+      - expr: count by (alertname, bank) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="MeridianInboxBehind", bank="B01"}', value: 1 }]
   - name: only a gateway whose backups have stopped alerts
     interval: 1m
     input_series:

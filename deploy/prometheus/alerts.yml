@@ -170,6 +170,13 @@ groups:
         annotations:
           summary: "The newest backup of the gateway of {{ $labels.bank }} on {{ $labels.instance }} is {{ $value | humanizeDuration }} old"
           runbook: docs/monitoring.md#meridiangatewaybackupstale
+      - alert: MeridianInboxBehind
+        expr: meridian_gateway_inbox_behind == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The gateway of {{ $labels.bank }} on {{ $labels.instance }} can be shown no offer"
+          runbook: docs/monitoring.md#meridianinboxbehind
       - alert: MeridianMessagesRunOut
         expr: meridian_gateway_messages_run_out_total > 0 unless meridian_gateway_messages_run_out_total == meridian_gateway_messages_run_out_total offset 1h
         labels: { severity: warning }

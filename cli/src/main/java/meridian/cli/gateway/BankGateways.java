@@ -68,6 +68,10 @@ record BankGateways(Cluster cluster, String bank) {
         throw new CommandFailure(gateway + " belongs on " + gateway.host());
     }
 
+    Entry anyLocal() {
+        return requireLocal(all().stream().filter(this::isLocal).findFirst().orElseGet(this::writer));
+    }
+
     /// The first gateway on this host that answers, beginning with the writer.
     Entry runningHere(ClusterHttp http) {
         List<Entry> local = all().stream().filter(this::isLocal).toList();

@@ -6,6 +6,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import meridian.cli.CommandFailure;
 import meridian.cli.CommandGroup;
 import meridian.cli.Subcommand;
 import meridian.cli.Terminal;
@@ -19,8 +20,11 @@ import meridian.client.store.Backups;
 import meridian.client.store.IndexSummary;
 import meridian.gateway.GatewaySettings;
 import meridian.gateway.access.Scope;
+import meridian.gateway.iso.SaltFile;
+import meridian.gateway.store.BackupByHand;
 import meridian.protocol.json.Json;
 import meridian.transport.process.DraftFolder;
+import meridian.transport.process.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,7 +82,9 @@ public final class GatewayCommand extends CommandGroup {
         Terminal.out().println(next + " writes for " + target.bank + " at " + next.url());
     }
 
-    @Command(name = "backup", description = "Copy the index of the bank's running gateway, and check the copy.")
+    @Command(
+            name = "backup",
+            description = "Copy the ids and the store of the bank's running gateway, and check the copy.")
     void backUp(
             @Mixin Target target,
             @Parameters(index = "1", paramLabel = "FOLDER", description = "A new or empty one.") Path folder)
@@ -86,10 +92,24 @@ public final class GatewayCommand extends CommandGroup {
         DraftFolder.requireFree(folder);
         BankGateways gateways = target.open();
         try (var http = new ClusterHttp(gateways.cluster())) {
-            Entry running = BankTokens.forScope(gateways.cluster(), gateways.runningHere(http), Scope.OPERATE);
+            Entry here = gateways.runningHere(http);
+            BackupByHand store = storeOf(gateways, here, target.bank);
+            Entry running = BankTokens.forScope(gateways.cluster(), here, Scope.OPERATE);
             Path snapshot = Path.of(Json.text(Json.parse(post(http, running, "/v1/snapshot")), "folder"));
             Terminal.note("Copying and checking");
-            report(folder, Backups.export(snapshot, folder, gateways.ledger(), gateways.index()));
+            Path claimed = store.claimSnapshot();
+            try {
+                report(
+                        folder,
+                        Backups.export(
+                                snapshot,
+                                folder,
+                                gateways.ledger(),
+                                gateways.index(),
+                                draft -> store.export(claimed, draft)));
+            } finally {
+                DurableFiles.deleteTree(claimed);
+            }
         }
     }
 
@@ -97,12 +117,15 @@ public final class GatewayCommand extends CommandGroup {
     void checkBackup(@Mixin Target target, @Parameters(index = "1", paramLabel = "FOLDER") Path folder)
             throws IOException {
         BankGateways gateways = target.open();
-        report(folder, Backups.check(folder, gateways.ledger(), gateways.index()));
+        IndexSummary ids = Backups.check(folder, gateways.ledger(), gateways.index());
+        if (BackupByHand.isIn(folder))
+            storeOf(gateways, gateways.anyLocal(), target.bank).check(folder);
+        report(folder, ids);
     }
 
     @Command(
             name = "restore",
-            description = "Give a stopped gateway a backup's index. It fetches the rest when it starts.")
+            description = "Give a stopped gateway a backup's ids and store. It fetches the rest when it starts.")
     void restore(
             @Mixin Target target,
             @Parameters(index = "1", paramLabel = "FOLDER") Path folder,
@@ -117,7 +140,25 @@ public final class GatewayCommand extends CommandGroup {
         Cluster cluster = gateways.cluster();
         Entry gateway = gateways.requireLocal(name.isEmpty() ? gateways.writer() : gateways.named(name));
         Path data = GatewaySettings.read(cluster.settingsOf(gateway)).data().resolve(target.bank);
-        report(data, Backups.restore(folder, data, gateways.ledger(), gateways.index()));
+        BackupByHand store = storeOf(gateways, gateway, target.bank);
+        store.check(folder);
+        IndexSummary ids = Backups.restore(folder, data, gateways.ledger(), gateways.index());
+        store.restore(folder);
+        report(data, ids);
+    }
+
+    private static BackupByHand storeOf(BankGateways gateways, Entry gateway, String bank) throws IOException {
+        GatewaySettings settings = GatewaySettings.read(gateways.cluster().settingsOf(gateway));
+        GatewaySettings.HostedBank hosted = settings.banks().stream()
+                .filter(each -> each.bank().equals(bank))
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure(gateway + " does not serve " + bank));
+        return new BackupByHand(
+                gateways.ledger(),
+                gateways.index(),
+                () -> SaltFile.open(bank, hosted.paymentKey()),
+                settings.data().resolve(bank),
+                hosted.spare());
     }
 
     private static byte[] post(ClusterHttp http, Entry gateway, String path) throws InterruptedException {

@@ -1,38 +1,58 @@
 package meridian.client.host;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import meridian.client.core.Gateway;
 import meridian.client.day.DayBook;
 import meridian.client.hold.HoldBook;
+import meridian.client.store.Chores;
 import meridian.client.table.TableFolder;
 import meridian.client.view.FeedReader;
 import meridian.client.view.StoreLoop;
+import meridian.protocol.crypto.Hash;
 import meridian.transport.process.DurableFiles;
+import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /// What a gateway keeps beside its index of ids: one store, its loop and its reader of the feed. Until something uses
 /// it, it has no file and no thread.
 public final class BankStore {
     private static final System.Logger LOG = System.getLogger(BankStore.class.getName());
 
+    /// Has a copy of the store for a backup by hand. That is in clear, so it is no part of the snapshot of the ids.
+    public static final String SNAPSHOT = "snapshot-store";
+
+    /// Its links would keep merged files on the disk.
+    private static final Duration SNAPSHOT_KEPT = Duration.ofMinutes(10);
+
     private final Path data;
     private final String whose;
     private final StoreLoop loop = new StoreLoop();
     private final TableFolder tables;
     private final FeedReader reader;
+    private final Chores snapshots = new Chores();
+    private @Nullable Future<?> snapshotEnd;
     final DayBook days;
     final HoldBook holds;
 
     BankStore(Gateway gateway, Path data) {
         this.data = data;
         whose = gateway.genesis().hash() + "-" + gateway.bank();
-        tables = new TableFolder(data.resolve("store.1-" + whose));
+        tables = new TableFolder(folderIn(data, gateway.genesis().hash(), gateway.bank()));
         reader = new FeedReader(gateway, loop, tables);
         days = new DayBook(gateway, reader, data);
         holds = new HoldBook(gateway, reader);
+    }
+
+    public static Path folderIn(Path data, Hash ledger, int bank) {
+        return data.resolve("store.1-" + ledger + "-" + bank);
     }
 
     /// The ledger and the bank, as the names of files spell them.
@@ -48,16 +68,37 @@ public final class BankStore {
         return reader;
     }
 
-    /// Takes up the index of days, if the bank had one. Earlier releases' indexes of days and holds only saved work.
+    /// Takes up the index of days, if the bank had one. Earlier releases' indexes of days and holds only saved work,
+    /// and no snapshot outlasts its process.
     void resume() {
         if (tables.mayExist()) days.resume();
-        try (DirectoryStream<Path> former = Files.newDirectoryStream(data, "{days.1,holds.1,holds.2}-*")) {
+        try (DirectoryStream<Path> former =
+                Files.newDirectoryStream(data, "{days.1-,holds.1-,holds.2-," + SNAPSHOT + "}*")) {
             for (Path folder : former) {
                 loop.post(() -> delete(folder));
                 if (folder.getFileName().toString().startsWith("days")) days.start();
             }
         } catch (IOException e) {
             LOG.log(Level.WARNING, "cannot look for the indexes of earlier releases in " + data + ": " + e);
+        }
+    }
+
+    /// Links the store's files, as of now, into [#SNAPSHOT], unless it has none.
+    CompletableFuture<Void> snapshot() {
+        return CompletableFuture.runAsync(this::takeSnapshot, snapshots);
+    }
+
+    private void takeSnapshot() {
+        Path folder = data.resolve(SNAPSHOT);
+        if (snapshotEnd != null) snapshotEnd.cancel(false);
+        snapshotEnd = snapshots.after(SNAPSHOT_KEPT.toMillis(), () -> delete(folder));
+        try {
+            DurableFiles.deleteTree(folder);
+            if (!tables.mayExist()) return;
+            SecretFiles.createFolder(folder);
+            tables.copyTo(tables.open(), folder.resolve(tables.path().getFileName()), _ -> true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -34,7 +34,6 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.KeyUnavailableException;
 import meridian.protocol.crypto.PublicKey;
-import meridian.protocol.crypto.Sha256;
 import meridian.protocol.crypto.SignatureScheme;
 import meridian.protocol.crypto.Signer;
 import meridian.protocol.message.Message;
@@ -66,8 +65,6 @@ public final class HostedGateway implements AutoCloseable {
     private final BiFunction<Signer, Roster, TlsNetwork> connect;
     private final Gateway gateway;
     private final BankStore bankStore;
-
-    /// Its folder and its role: what a gateway that has lost its disk still has, and its twin has not.
     private final long backupPlace;
 
     private final List<Runnable> closers = new ArrayList<>();
@@ -134,11 +131,7 @@ public final class HostedGateway implements AutoCloseable {
         gateway = new Gateway(
                 environment, config.paymentKey(), new Events(config.settings().spare()));
         bankStore = new BankStore(gateway, data);
-        String folder = data.toAbsolutePath().normalize().toString();
-        backupPlace = Sha256.of(
-                        "backup-place/1",
-                        out -> out.text(folder).bool(config.settings().spare()))
-                .a();
+        backupPlace = SealedBackups.placeOf(data, config.settings().spare());
         gateway.start();
         network.start(gateway);
         backups.start(store);
@@ -224,9 +217,10 @@ public final class HostedGateway implements AutoCloseable {
         return store.backUp(target);
     }
 
-    /// A backup inside its own data folder, in place of the last one, for a caller who may not choose a path.
+    /// A backup inside its own data folder, in place of the last one, for a caller who may not choose a path. The
+    /// rest of its store is [beside that][BankStore#SNAPSHOT] for some minutes.
     public CompletableFuture<Path> snapshot() {
-        return store.snapshot();
+        return store.snapshot().thenCombine(bankStore.snapshot(), (folder, _) -> folder);
     }
 
     /// Connects anew with another of the bank's gateway keys, and sends again what was in flight. Nodes refuse a

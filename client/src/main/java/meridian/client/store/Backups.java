@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.store.IndexAudit.UncheckableException;
 import meridian.protocol.crypto.Hash;
@@ -86,9 +87,16 @@ public final class Backups {
 
     /// Moves a gateway's snapshot to a folder that must not exist, and checks the copy.
     public static IndexSummary export(Path snapshot, Path target, Hash ledger, int bank) throws IOException {
+        return export(snapshot, target, ledger, bank, _ -> {});
+    }
+
+    /// The same, and `more` adds to the folder before that gets its name.
+    public static IndexSummary export(Path snapshot, Path target, Hash ledger, int bank, Consumer<Path> more)
+            throws IOException {
         try (var draft = DraftFolder.of(target)) {
             copy(snapshot, draft.path());
             IndexSummary summary = checkToCopy(draft.path(), ledger, bank);
+            more.accept(draft.path());
             draft.publish();
             return summary;
         } finally {

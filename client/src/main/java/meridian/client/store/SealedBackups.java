@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +18,13 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import meridian.client.store.BackupShelf.Claim;
+import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
+import meridian.protocol.crypto.Sha256;
+import meridian.protocol.crypto.Signer;
+import meridian.protocol.crypto.SigningDomain;
 import meridian.protocol.port.ObjectStoreException;
+import meridian.transport.process.FolderStore;
 import org.jspecify.annotations.Nullable;
 
 /// One gateway's backups of a [BackupSeries] that is encrypted. They are stored, checked and swept as those of the ids
@@ -73,6 +79,44 @@ public final class SealedBackups {
         this.place = place;
         this.secrets = secrets;
         lastBackup = LastBackup.in(data, shelf.series());
+    }
+
+    /// In a folder that the operator vouches for, as for any backup by hand. So the key that signs is no secret.
+    ///
+    /// @param data a folder for its notes
+    public static SealedBackups byHand(
+            Path folder,
+            BackupSeries series,
+            Hash ledger,
+            int bank,
+            Path data,
+            long place,
+            Supplier<List<Hash>> secrets) {
+        var owner = new BackupOwner(new SigningDomain(ledger, Ed25519.SCHEME), bank, 0);
+        Signer key = Ed25519.SCHEME.signer(Hash.ZERO.encoded());
+        var shelf = new BackupShelf(FolderStore.madeOnDemand(folder), series, owner, () -> key, InstantSource.system());
+        return new SealedBackups(shelf, data, place, secrets);
+    }
+
+    /// A gateway's folder and role, which it still has when it has lost its disk, and its twin has not.
+    public static long placeOf(Path data, boolean isSpare) {
+        String folder = data.toAbsolutePath().normalize().toString();
+        return Sha256.of("backup-place/1", out -> out.text(folder).bool(isSpare))
+                .a();
+    }
+
+    /// Reads every piece of every backup.
+    public void requireWhole() throws IOException, ObjectStoreException {
+        Map<String, Manifest> all = shelf.trusted();
+        if (all.size() < shelf.manifests().size()
+                || (all.isEmpty() && !shelf.pieces().isEmpty())) throw new IOException("its list of files is damaged");
+        for (Manifest manifest : all.values()) {
+            PieceCipher cipher = cipherOf(manifest);
+            if (cipher == null) throw new IOException("it is encrypted with a salt secret that is not here");
+            for (Manifest.Piece piece : manifest.pieces()) {
+                if (!shelf.fetch(piece, cipher, (_, _) -> {})) throw new IOException(piece.file() + " is damaged");
+            }
+        }
     }
 
     /// Those that the bank has vouched for, whole or not.

@@ -52,6 +52,10 @@ final class OpenTables implements Tables, AutoCloseable {
 
     /// The logged tables are made first, so that every log has the same numbers for them.
     OpenTables(Path folder) throws RocksDBException {
+        this(folder, false);
+    }
+
+    OpenTables(Path folder, boolean onlyReads) throws RocksDBException {
         var tables = new LinkedHashSet<>(List.of(Table.KEPT, Table.PARTIES));
         String path = RocksLogs.checked(folder);
         if (Files.exists(folder.resolve("CURRENT"))) {
@@ -61,11 +65,10 @@ final class OpenTables implements Tables, AutoCloseable {
             }
         }
         var handles = new ArrayList<ColumnFamilyHandle>();
-        db = RocksDB.open(
-                TableOptions.DATABASE,
-                path,
-                tables.stream().map(TableOptions::familyOf).toList(),
-                handles);
+        var descriptors = tables.stream().map(TableOptions::familyOf).toList();
+        db = onlyReads
+                ? RocksDB.openReadOnly(TableOptions.GLANCE, path, descriptors, handles)
+                : RocksDB.open(TableOptions.DATABASE, path, descriptors, handles);
         for (Table table : tables) families.put(table, handles.get(families.size()));
     }
 

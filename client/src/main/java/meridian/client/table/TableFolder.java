@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import meridian.client.UnavailableException;
 import meridian.client.store.Chores;
 import meridian.client.store.DiskFaults;
@@ -60,9 +61,19 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
         return salvaged.copy();
     }
 
-    /// Links its files, as of now, into a folder that must not exist.
-    public void copyTo(Tables opening, Path copy) {
-        ((OpenTables) opening).copyTo(copy);
+    /// Links its files, as of now, into a folder that must not exist. A running RocksDB never reads its list of files,
+    /// so the copy is opened. If that is damaged, so is the store.
+    ///
+    /// @param isWhole says whether the copy has all that was written before this call
+    public void copyTo(Tables opening, Path copy, Predicate<Tables> isWhole) {
+        var tables = (OpenTables) opening;
+        tables.copyTo(copy);
+        try (var copied = new OpenTables(copy, true)) {
+            if (!isWhole.test(copied)) throw new RocksDBException("its list of files has lost its end");
+        } catch (RocksDBException e) {
+            if (DiskFaults.isDamage(e)) tables.fail(e);
+            throw unavailable(e);
+        }
     }
 
     /// Ends an opening whose files have been found to be damaged.
@@ -167,10 +178,12 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
 
     /// Nobody may use it before it has the messages and the mark.
     private void takeUp(OpenTables tables) throws IOException, RocksDBException {
+        boolean isAnyLeft;
         try {
             salvage.releaseFilesInUse();
             synchronized (salvage) {
-                var _ = salvage.bringInto(tables, salvage.waiting(), false);
+                isAnyLeft = !salvage.bringInto(tables, salvage.waiting(), false).isEmpty();
+                salvage.deleteIfEmpty();
             }
         } catch (IOException | RocksDBException | RuntimeException e) {
             tables.close();
@@ -179,7 +192,7 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
             throw e;
         }
         present = tables;
-        salvageSoon(tables);
+        if (isAnyLeft) salvageSoon(tables);
     }
 
     private void salvageSoon(OpenTables tables) {

@@ -60,6 +60,13 @@ final class TableOptions {
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2);
 
+    /// For a look at a copy, which opens few of its files.
+    static final DBOptions GLANCE = new DBOptions()
+            .setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords)
+            .setMaxOpenFiles(20)
+            .setMaxFileOpeningThreads(1)
+            .setSkipStatsUpdateOnDbOpen(true);
+
     static final WriteOptions LOGGED = new WriteOptions();
     static final WriteOptions UNLOGGED = new WriteOptions().setDisableWAL(true);
 

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /// rejection that a restart has lost is found by its ticket. It belongs to the hub.
 final class OwedOutcomes {
     private static final int MOST_HELD = 50_000;
+
+    /// No more are read again while so many of that kind wait, so that a new outcome is never behind a long history.
+    private static final int MOST_RETOLD = 1_000;
+
     private static final int MOST_GAPS = 4096;
 
     /// About what one takes, with its identifiers and its slot in the tray.
@@ -73,6 +77,7 @@ final class OwedOutcomes {
     private boolean hasStarted;
     private int ticksToSave;
     private int held;
+    private int retold;
     private boolean isLastGapOpen;
     private boolean isReading;
 
@@ -131,10 +136,19 @@ final class OwedOutcomes {
 
     /// A rejection is held however many there are, since the feed does not show it.
     void add(Delivery.Ended outcome) {
+        add(outcome, false);
+    }
+
+    /// Of a credit that is read while the feed catches up.
+    void addOld(Delivery.Ended outcome) {
+        add(outcome, true);
+    }
+
+    private void add(Delivery.Ended outcome, boolean isOld) {
         boolean isCredit = outcome.fate().isCredit();
         if (isCredit && heldCredits.contains(Place.of(outcome.fate()))) return;
-        if (!isFull() || !isCredit) {
-            hold(outcome);
+        if (!isCredit || (!isFull() && (!isOld || retold < MOST_RETOLD))) {
+            hold(outcome, isOld);
             isLastGapOpen &= !isCredit;
         } else {
             Place place = Place.of(outcome.fate());
@@ -156,22 +170,24 @@ final class OwedOutcomes {
         return saving;
     }
 
-    private void hold(Delivery.Ended outcome) {
-        if (!tray.add(outcome, () -> taken(outcome.fate()))) return;
+    private void hold(Delivery.Ended outcome, boolean isRetold) {
+        if (!tray.add(outcome, () -> taken(outcome.fate(), isRetold))) return;
         held++;
+        if (isRetold) retold++;
         room.charge(WEIGHT);
         if (outcome.fate().isCredit()) heldCredits.add(Place.of(outcome.fate()));
     }
 
-    private void taken(Fate fate) {
+    private void taken(Fate fate, boolean wasRetold) {
         held--;
+        if (wasRetold) retold--;
         room.charge(-WEIGHT);
         if (fate.isCredit() && heldCredits.remove(Place.of(fate))) ticksToSave = 0;
         refill();
     }
 
     private void refill() {
-        if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || room.isFull()) return;
+        if (isReading || gaps.isEmpty() || held > MOST_HELD / 2 || retold >= MOST_RETOLD || room.isFull()) return;
         isReading = true;
         credits.acceptedFrom(
                 gaps.getFirst().from.height,
@@ -193,7 +209,7 @@ final class OwedOutcomes {
                 rest = place;
                 break;
             }
-            if (isTold.test(credit.fate())) hold(Delivery.Ended.of(credit.fate()));
+            if (isTold.test(credit.fate())) hold(Delivery.Ended.of(credit.fate()), true);
         }
         if (rest.isBefore(gap.until)) gaps.addFirst(rest.isBefore(gap.from) ? gap : new Gap(rest, gap.until));
     }

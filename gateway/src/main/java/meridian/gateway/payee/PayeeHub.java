@@ -222,7 +222,9 @@ final class PayeeHub implements Shard.Worker<PayeeEvent> {
                 outcomes.add(new Delivery.Ended(credit, offer.status()));
             return;
         }
-        if (wasAccepted && outcomes.isOwed(credit) && standsAlone(credit)) outcomes.add(Delivery.Ended.of(credit));
+        if (!wasAccepted || !outcomes.isOwed(credit) || !standsAlone(credit)) return;
+        if (seen.hasCaughtUp()) outcomes.add(Delivery.Ended.of(credit));
+        else outcomes.addOld(Delivery.Ended.of(credit));
     }
 
     /// A credit that fits no offer is told of, since another gateway may have handed its offer out. But not if it

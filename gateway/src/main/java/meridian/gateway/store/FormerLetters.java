@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -59,10 +60,13 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
             byte[] letter = DiskFaults.read(file);
             Item item = itemNamed(file.getFileName().toString(), letter.length);
             if (item == null) continue;
-            if (file.toString().endsWith(".ended")) rows.end(item, nowMs);
-            else if (letter.length > 0) rows.put(item, letter);
-            // An unreadable one is the operator's.
-            else Files.move(file, file.resolveSibling(file.getFileName() + ".unreadable"), ATOMIC_MOVE);
+            if (file.toString().endsWith(".ended")) {
+                rows.end(item, nowMs);
+            } else if (rows.letterOf(item) == null) {
+                if (letter.length > 0) rows.put(item, letter);
+                // An unreadable one is the operator's.
+                else Files.move(file, file.resolveSibling(file.getFileName() + ".unreadable"), ATOMIC_MOVE);
+            }
         }
         if (!rows.tables().sync().join()) throw new IOException("cannot save the messages of " + folder);
         for (Path file : files) Files.deleteIfExists(file);
@@ -85,6 +89,18 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
             }
         }
         return copied;
+    }
+
+    /// Leaves a file of each waiting message at a stop, so that release 5.0.0 delivers them if the gateway goes back
+    /// to it. They stay in the store too, so this syncs nothing, and gives up when its time is over.
+    void leaveFiles(KeptRows rows, Duration patience) throws IOException {
+        long startNanos = System.nanoTime();
+        for (Item item : rows.items()) {
+            byte[] letter = rows.letterOf(item);
+            if (System.nanoTime() - startNanos > patience.toNanos()) throw new IOException("too many messages wait");
+            if (Files.notExists(folder)) SecretFiles.createFolder(folder);
+            if (letter != null) Files.write(folder.resolve(nameOf(item)), letter);
+        }
     }
 
     void setAside(Item item, byte[] letter) throws IOException {

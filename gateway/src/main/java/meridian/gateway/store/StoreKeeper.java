@@ -39,6 +39,7 @@ public final class StoreKeeper implements StoreUpkeep {
     /// For the mark from the backup store, and for the parties in files that were given up. Both go on afterwards.
     private static final Duration MOMENT = Duration.ofSeconds(5);
 
+    private static final Duration LEAVING = Duration.ofSeconds(1);
     private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
     /// The feed gives fewer in less time than a silent backup store would be waited for.
@@ -95,7 +96,7 @@ public final class StoreKeeper implements StoreUpkeep {
         formerLetters = new FormerLetters(
                 data.resolve("letters.1-" + store.whose()), settings.store(), "letters/" + store.whose(), keys);
         formerCredits = new FormerCredits(data, store.whose(), tables, owner);
-        Supplier<List<Hash>> secrets = () -> keys.keysOfCopy("backups");
+        Supplier<List<Hash>> secrets = backupSecretsOf(keys);
         kept = new KeptBackups(
                 hosted.sealedBackups(BackupSeries.KEPT, secrets),
                 formerLetters,
@@ -108,6 +109,10 @@ public final class StoreKeeper implements StoreUpkeep {
         storing = new BackupRound("the credits of " + data);
         preparing = new BackupRound("the credits of " + data);
         HOSTED.add(gateway.bank());
+    }
+
+    static Supplier<List<Hash>> backupSecretsOf(SaltKeys keys) {
+        return () -> keys.keysOfCopy("backups");
     }
 
     public StoredSpool spool() {
@@ -166,8 +171,9 @@ public final class StoreKeeper implements StoreUpkeep {
         preparing.close();
         try {
             if (hasPrepared) leaveMark(true);
+            if (tables.mayExist()) formerLetters.leaveFiles(spool.rows(), LEAVING);
         } catch (IOException | UnavailableException e) {
-            LOG.log(Level.WARNING, "cannot leave the inbox's mark for an earlier release: " + e);
+            LOG.log(Level.WARNING, "cannot leave the inbox's mark and the messages for an earlier release: " + e);
         }
     }
 
@@ -254,9 +260,8 @@ public final class StoreKeeper implements StoreUpkeep {
     /// The backup store may have been out of reach at first.
     private void restoreIfFarBehind() throws IOException, ObjectStoreException, InterruptedException {
         Seen seen = user.seen();
-        if (!seen.hasCaughtUp()
-                && seen.height() > 0
-                && 2 * seen.height() < gateway.status().height()) restore(2 * seen.height());
+        if (seen.hasCaughtUp()) tableBackups.forgetRestore();
+        else if (seen.height() > 0 && 2 * seen.height() < gateway.status().height()) restore(2 * seen.height());
     }
 
     private void restore(long beyond) throws IOException, ObjectStoreException, InterruptedException {

@@ -65,7 +65,8 @@ final class TableBackups {
 
     void backUp() throws IOException, ObjectStoreException, InterruptedException {
         Tables tables = store.open();
-        long reach = Position.of(CreditRows.VIEW, tables).height();
+        Position before = Position.of(CreditRows.VIEW, tables);
+        long reach = before.height();
         if (reach == 0) return;
         long origin = originOf(tables);
         DurableFiles.deleteTree(copies);
@@ -73,7 +74,7 @@ final class TableBackups {
         // A backup that a stuck store has kept beyond its gateway's end must not touch its successor's copy.
         Path copy = copies.resolve(UUID.randomUUID().toString());
         try {
-            store.copyTo(tables, copy);
+            store.copyTo(tables, copy, copied -> !isBehind(copied, before));
             backups.tidy(backups.store(copy, origin, reach, (other, isOwn) -> ends(other, isOwn, origin, reach)));
         } catch (DamagedIndexException e) {
             store.condemn(tables, String.valueOf(e.getMessage()));
@@ -103,6 +104,16 @@ final class TableBackups {
         }
         DurableFiles.deleteTree(draft);
         return backup != null;
+    }
+
+    /// Gives up a restore that was cut short, and is no longer needed.
+    void forgetRestore() throws IOException {
+        DurableFiles.deleteTree(draft);
+    }
+
+    private static boolean isBehind(Tables copy, Position before) {
+        Position copied = Position.of(CreditRows.VIEW, copy);
+        return copied.restarts() <= before.restarts() && copied.height() < before.height();
     }
 
     private static boolean ends(Stored other, boolean isOfThisProcess, long origin, long reach) {

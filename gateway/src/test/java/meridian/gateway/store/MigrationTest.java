@@ -14,6 +14,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import meridian.client.store.RocksResources;
@@ -158,6 +159,22 @@ class MigrationTest {
         Files.move(Path.of(file + ".run-out"), file);
         assertTrue(letters.moveFilesInto(this::kept, 1));
         assertEquals(List.of(letter(1), letter(2)), kept().items());
+    }
+
+    @Test
+    void aStopLeavesTheWaitingMessagesForGoingBackAndAPowerCutThenSpoilsNone() throws IOException {
+        Path folder = data.resolve("letters.1-B");
+        var letters = new FormerLetters(
+                folder, FolderStore.madeOnDemand(data.resolve("objects")), "letters", new SaltKeys(List.of(Hash.ZERO)));
+        kept().put(letter(1), Samples.LETTER);
+
+        letters.leaveFiles(kept(), Duration.ofMinutes(1));
+        Path file = folder.resolve("PAID-1-7-MRD00000000000000040000000000000001");
+        assertArrayEquals(Samples.LETTER, Files.readAllBytes(file));
+
+        Files.write(file, new byte[3]);
+        assertTrue(letters.moveFilesInto(this::kept, 1));
+        assertArrayEquals(Samples.LETTER, kept().letterOf(letter(1)));
     }
 
     private CreditRows migrated() throws IOException {

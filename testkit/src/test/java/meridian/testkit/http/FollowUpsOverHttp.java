@@ -1,6 +1,5 @@
 package meridian.testkit.http;
 
-import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
 import static meridian.testkit.iso.IsoDocuments.account;
 import static meridian.testkit.iso.IsoDocuments.member;
@@ -23,6 +22,7 @@ import meridian.protocol.json.Json;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.http.SmallLedger.Answer;
+import meridian.transport.process.DurableFiles;
 import org.junit.jupiter.api.BeforeAll;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,9 +45,12 @@ abstract class FollowUpsOverHttp extends MessagesOverHttp {
         ledger.start(GATEWAY);
     }
 
+    /// With any backup of its credits and parties, which it may or may not have made by now.
     void wipeTheGateway() throws Exception {
-        ledger.wipe(GATEWAY);
-        Files.move(directory.resolveSibling(GATEWAY + ".lost"), directory.resolveSibling("lost-" + randomUUID()));
+        ledger.stop(GATEWAY);
+        DurableFiles.deleteTree(directory.resolveSibling("gateway-backups/tables"));
+        DurableFiles.deleteTree(directory.resolveSibling(GATEWAY));
+        ledger.start(GATEWAY);
     }
 
     static String pacs004(String messageId, String... parts) {

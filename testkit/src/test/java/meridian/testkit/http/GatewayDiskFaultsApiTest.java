@@ -101,6 +101,7 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
         ledger.stop(GATEWAY);
         for (String bank : List.of("B02", "B03")) {
             for (Path letter : filesIn(only(bank, "store.*"), "*.{log,sst}")) zero(letter);
+            for (Path letter : filesIn(only(bank, "letters.*"), "*")) zero(letter);
         }
         ledger.start(GATEWAY);
 

@@ -1,0 +1,130 @@
+package meridian.gateway.payee;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import meridian.client.Lineage;
+import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
+import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Ticket;
+import meridian.gateway.store.CreditIndex;
+import meridian.gateway.store.CreditPage;
+import meridian.gateway.store.Fate;
+import meridian.gateway.store.Seen;
+import meridian.protocol.flow.Budget;
+import meridian.protocol.operation.AccountId;
+import meridian.protocol.operation.Reference;
+import meridian.protocol.port.Loop;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A new spare has no mark, and so owes every credit that its bank has ever accepted.
+class LongHistoryTest {
+    private static final int HEIGHTS = 600;
+    private static final int CREDITS_OF_A_HEIGHT = 100;
+
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Loop loop = new Loop() {
+        @Override
+        public void post(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public void after(long delayNanos, Runnable task) {}
+
+        @Override
+        public long nanoTime() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+    };
+    private final Tray tray = new Tray(loop, 1);
+    private final OwedOutcomes outcomes = new OwedOutcomes(
+            new Lineage(List.of()),
+            loop,
+            tray,
+            history(),
+            _ -> true,
+            Budget.unbounded().newShare());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewOutcomeDoesNotWaitBehindItAndAllOfItIsTold(boolean isRestored) {
+        outcomes.start(isRestored ? HEIGHTS + 1 : 1, null);
+        for (int height = 1; height <= HEIGHTS && !isRestored; height++)
+            creditsAt(height).forEach(credit -> outcomes.addOld(Delivery.Ended.of(credit.fate())));
+        outcomes.readThrough(HEIGHTS);
+        runTasks();
+        Fate fresh = creditsAt(HEIGHTS + 1).getFirst().fate();
+        outcomes.add(Delivery.Ended.of(fresh));
+
+        List<Fate> told = takeAll();
+
+        assertTrue(told.indexOf(fresh) <= 1_100, "it came after " + told.indexOf(fresh));
+        assertEquals(HEIGHTS * CREDITS_OF_A_HEIGHT + 1, told.stream().distinct().count());
+    }
+
+    private List<Fate> takeAll() {
+        var told = new ArrayList<Fate>();
+        long ack = 0;
+        for (int emptyPages = 0; emptyPages < 2; ) {
+            var polled = tray.poll(ack, 500, Duration.ZERO);
+            runTasks();
+            tray.tick();
+            Tray.Page page = polled.resultNow();
+            page.messages().forEach(message -> told.add(((Delivery.Ended) message).fate()));
+            emptyPages = page.messages().isEmpty() ? emptyPages + 1 : 0;
+            ack = page.ack();
+        }
+        return told;
+    }
+
+    private void runTasks() {
+        for (Runnable task; (task = tasks.poll()) != null; ) task.run();
+    }
+
+    /// It answers only [CreditIndex#acceptedFrom], with one height a page.
+    @SuppressWarnings("unchecked")
+    private static CreditIndex history() {
+        return (CreditIndex) Proxy.newProxyInstance(
+                CreditIndex.class.getClassLoader(), new Class<?>[] {CreditIndex.class}, (_, _, arguments) -> {
+                    long height = (Long) arguments[0];
+                    ((Consumer<CreditPage>) arguments[1])
+                            .accept(new CreditPage(creditsAt(height), new Seen(height, 0, 0, true)));
+                    return height;
+                });
+    }
+
+    private static List<CreditPage.Credit> creditsAt(long height) {
+        return IntStream.range(0, CREDITS_OF_A_HEIGHT)
+                .mapToObj(index -> new Fate(
+                        1,
+                        new UUID(height, index),
+                        new Ticket.Ref(height, index),
+                        5,
+                        Verdict.PAID,
+                        new AccountId(0, 1),
+                        1,
+                        true,
+                        height,
+                        index,
+                        Reference.NONE))
+                .map(fate -> new CreditPage.Credit(fate, true))
+                .toList();
+    }
+}
