@@ -1,37 +1,65 @@
-# A bank once waited 14.7 s in a rolling upgrade
+# A bank waited 15 s in a rolling upgrade
 
-**How it showed.** `testkit/drills/upgrade`, at 500 payments a second from 4.0.0 to a build near 5.0.0, failed once in CI on eight cores. Its longest wait is usually 2.2 to 2.4 s. Nothing else of that run survives, so its cause cannot be proved.
+**How it showed.** `testkit/drills/upgrade`, at 500 payments a second on eight cores, failed twice in CI: with 14.7 s from 4.0.0, and with 15.3 s from 5.0.0. Nothing of the first run survives.
+In the second, the call was due while the writer's process was being replaced. It went to this build's gateway, which had started a few seconds earlier, and got `PDNG unavailable` 4.6 s after a
+timeout of 2 s. That cluster had made 2,238 blocks by then. Ours made about 5,100 on eight cores and 1,600 on four, so CI's cores are worth about five of ours.
 
-**What can add up to it.** The drill's callers ask for `timeout_ms=2000`, give a socket 10 s, and pause 10 ms longer at each try.
+**Reproduced** on four and on five cores of a busy machine, in the same steps and with the same answers. The waits were 42 and 20 s. On eight cores those steps stayed under 2 s.
 
-| Sum | Verdict |
+## The cause
+
+1. *A cold gateway needs two to three times the CPU.* The manual said to give a spare half a minute before its writer is replaced, but `up` returned as soon as the spare could pay. With cores
+   to spare, a cold one used 17.8 CPU-seconds in the 6 s after it took over, and 12.4 in the third 6 s. On four cores, two warm ones had carried the load with one core between them. The profile is flat.
+2. *Short of CPU, it wasted what it had.* A pacs.008 returns to its socket thread several times. Each return waited for a whole round of that thread, and a round began every request that was
+   ready. So calls ran out of time after their work was done. The callers sent them again to the other gateway, which was just as cold. On four cores that lasted for over a minute.
+
+## The fix
+
+- `up` waits until a spare that it has restarted is warm. The spare's health says so in a header. Its [rehearsal](../gateway-failover.md#the-cold-spare) now reads, decides and answers pacs.008 too.
+  Only a start of gateways alone waits, so the founding of a sandbox and the restart of a host do not.
+- A gateway's socket threads read four sockets and then run their tasks. What has begun ends promptly, and the rest waits unread in the order of its arrival.
+
+In this table a gateway was pinned to one core as it took over the drill's load. The machine was busy, at load averages of 50 to 110. Each cell has two runs, unless it shows one.
+
+| Gateway | Longest wait, s | Attempts that got 429 | `PDNG timeout` or `unavailable` |
+|---|---|---|---|
+| Cold, with whole rounds | 21.5, 21.3 | 5,856, 4,283 | 210, 375 |
+| Cold, with short rounds | 13.0, 13.3, and later 11.7 | 1,028, 913, 1,017 | None |
+| Warm, with short rounds | 1.3, 7.1 | None | None |
+
+The 7.1 s came with offers that stayed `under_way`, which the first two rows hardly have. The whole drill on five cores waited 19.9 s in a gateway's step with short rounds alone, and 5.5 s with both changes, in
+one run each. Warming up with whole rounds was not timed, nor was the pacs.008 of the rehearsal by itself.
+
+**Tests.** `IoThreadsTest` and `WarmSpareTest` both failed without their change.
+
+**Cost.** `up` takes about 40 s longer for a spare, and a minute at most. While a socket thread is the bottleneck, a request waits unread, and its timeout begins only when it is read.
+
+## A second long wait in the same drill
+
+While the only standby was replaced, offers waited 6.2 s on eight cores, and 8.2 to 9.7 s on four and five. The wait ended when the standby was current again. Members relay no letters
+while they are strained, and a standby relayed none until it had caught up, although relaying needs no state. The only standby now relays as soon as it listens, which in those runs was 1 to 3.6 s
+sooner. `PostTest.theOnlyStandbyRelaysBeforeItHasItsState` failed before. That the members were strained is inferred from the code, since they do not log it.
+
+## What failed
+
+| Tried on the cold gateway, one run each | CPU-seconds in the first, and in the third 6 s |
 |---|---|
-| One timeout of 2 s and a second try | The size of the usual longest wait |
-| A silent socket's 10 s, two timeouts and a last try | Possible, but not seen |
-| Seven timeouts, 0.27 s of pauses and a last try | Fits any gateway that is slow for 14 s, and so names no cause |
-| Two abandoned claims of 7 s | Ruled out: the drill sends no return |
-| A node's quiet start of 12 s and a timeout | Not seen. Members dial each other meanwhile |
-| A gateway's slow start of 15 s | Ruled out: it holds only bodies of 16 KiB or more, for half of their timeout |
-| A spare's patience, which is under 8 s while the members answer promptly | Too short by itself |
+| Nothing | 17.8, 12.4 |
+| The quick compiler alone | 14.2, 11.6 |
+| The optimising compiler's usual thresholds | 19.8, 9.7 |
+| Those, with unprofiled code while that compiler has a queue | 15.6, not read |
+| The quick compiler without its profiling of calls and branches | 17.7, not comparable, since threads had ended |
 
-**What was seen.** One run from 4.0.0 to 5.0.0, on four cores of a machine with three times as much work as cores, had a wait of 37.6 s. Every answer was right. In the eight steps that replaced or killed a member, no wait passed 5.7 s. The two steps that stopped the writer's process had waits of 37.6 and 24.6 s, at all five banks alike.
+We had hoped that a flag would close the gap, and then that short rounds alone would. Six shortened drills side by side on one 32-core machine, with short rounds and without, showed no clear difference.
+Their commands shared one session's CPU and took up to 70 s a step, which gave the gateways time to warm up, and two thirds of them met the run's time limit.
 
-In the longest, the writer stopped 8 s after its spare had begun to listen. That one was stopped in turn, and the next took over 9 s after its own start. This takeover took under a second, and the members reported stages of about 100 ms. So neither the ledger nor the failover was stuck. The gateways were cold: they answered 429 `overloaded` and `PDNG`, up to 7.8 s after a call whose timeout was 2 s.
+Refusing the excess sooner would not help this drill. Its callers resend a 429 at the other gateway after 10 ms, and each refusal costs CPU.
 
-**The likely cause** is the same. [The manual](../../docs/upgrading.md) says to let a spare warm up for half a minute before its writer is replaced. The drill's small size, which CI runs, does not wait. All banks then move to code that has yet to be compiled, and on busy cores their resends come faster than it serves them. In the same run the first calls to a cold 4.0.0 waited 13 s, with no upgrade at all.
+An earlier entry guessed at the cold gateway from a run of 37.6 s, and ruled out abandoned claims, a node's quiet start and a spare's patience. It missed the waste in the socket threads.
 
-**It takes no upgrade.** A second run, as starved, had 5.0.0 alone, and stopped the writer's process six times. By turns the spare had just started, or had had half a minute.
+## The drill
 
-| The spare | Longest wait in each stop |
-|---|---|
-| Had just started | 3.5, 3.5 and 19.9 s |
-| Had had 30 s | 3.2, 3.5 and 1.1 s |
+It ends with the longest wait's whole timeline and then a digest of at most 20 lines: which build served each attempt and how long after its start, the first warning of each kind, and who had the cores.
+Its load and its limit are as they were. Its first step lasts until the old build has served the full load promptly for 3 s, since a cold 5.0.0 on busy cores needs about 25 s for that.
 
-That fits a rare long wait among short ones, but three stops of each kind do not show that warming up prevents it. The first calls of that run, to a cluster that was cold throughout, waited 41 s. A third run, of today's drill on eight busy cores, failed before its first upgrade, because a cold 5.0.0 answered a single transfer with 429.
-
-**What changed.** The drill now prints its longest wait's bank, call and step, every attempt with its answer, and what the processes logged meanwhile. Its limit is as it was.
-
-Once the drill also made offers, a cold 5.0.0 on eight busy cores needed about 25 s to catch up with the load, where the drill gave it 5. One run then failed with 465 of 4,528 offers lapsed and a wait of 17 s, from before
-anything was upgraded. So the first step now lasts until the old build has served the full load promptly for 3 s, and the load pauses in that step while calls are late. Its lapses are left out, as its waits always were. From the second step on nothing has changed.
-
-**Still open.** A cold gateway on starved cores keeps banks waiting. The simulator has no compiler to wait for, so this was not tried there.
+**Still open.** A writer that fails, or is stopped without `up`'s wait, in its spare's first minute leaves the banks with a cold gateway. So does 5.0.0 as a spare.
