@@ -13,7 +13,9 @@ import java.util.UUID;
 import meridian.client.core.port.Heap;
 import meridian.client.post.Post;
 import meridian.gateway.inbox.Delivery;
+import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.message.Question;
@@ -121,6 +123,37 @@ class HostileLettersTest {
 
         stale.end();
         consortium.await("its refusal", () -> pen.replies > 0);
+    }
+
+    @Test
+    void anOfferUnderAUsedIdEndsThoughItIsRejectedBeforeTheFeedIsRead() {
+        var used = new Offer(2, Correspondents.offerOf(1).id());
+        banks.systems.resume(banks.payee);
+        assertEquals(
+                Verdict.PAID, banks.send(consortium.bank(2).gateway(), used, banks.systems.pacs009(used, PAYEE, 1)));
+        consortium.runFor(ofSeconds(10));
+        var unread = consortium
+                .network()
+                .drop(sent -> sent.isFrom(banks.payee)
+                        && sent.message() instanceof ClientMessage.Query query
+                        && query.question() instanceof Question.Feed);
+        banks.restart(banks.payee);
+        new Pen(2).offer(used.id(), banks.systems.pacs008(used, PAYEE, 2));
+        consortium.runFor(ofSeconds(2));
+        assertEquals(Verdict.pending("rejected"), reject(used));
+
+        unread.end();
+        consortium.runFor(ofSeconds(7));
+        assertEquals(Verdict.rejected("AM05", "id_reused"), reject(used));
+    }
+
+    private Verdict reject(Offer offer) {
+        String pacs002 = """
+                <FIToFIPmtStsRpt><TxInfAndSts><OrgnlUETR>%s</OrgnlUETR><TxSts>RJCT</TxSts>
+                <OrgnlTxRef><IntrBkSttlmAmt>0.02</IntrBkSttlmAmt></OrgnlTxRef></TxInfAndSts></FIToFIPmtStsRpt>
+                """.formatted(offer.id());
+        List<Pacs002.Entry> rows = banks.await(then -> banks.systems.judge(banks.payee, pacs002, then));
+        return rows.getFirst().verdict();
     }
 
     @Test
