@@ -3,12 +3,17 @@ package meridian.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import meridian.client.core.Gateway;
 import meridian.gateway.inbox.Delivery;
+import meridian.gateway.inbox.Tray;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.SystemVerdict;
 import meridian.gateway.iso.Verdict;
@@ -18,29 +23,72 @@ import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Amount;
 import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.Bytes;
+import meridian.server.http.Response;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /// A message of the inbox: its XML, and beside it what a system would otherwise have to work out.
 final class InboxJson {
-    private InboxJson() {}
+    /// About what a message takes beside its own XML, and an outcome with its pacs.002.
+    private static final int FIELDS_BYTES = 640;
 
-    static void write(JsonGenerator json, Delivery message, Gateway gateway) {
+    private static final int OUTCOME_BYTES = 1280;
+
+    private final JsonGenerator json;
+    private final Gateway gateway;
+
+    /// These serve every message of a page.
+    private final ByteArrayOutputStream report = new ByteArrayOutputStream(0);
+
+    private final CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
+    private CharBuffer characters = CharBuffer.allocate(0);
+
+    private InboxJson(JsonGenerator json, Gateway gateway) {
+        this.json = json;
+        this.gateway = gateway;
+    }
+
+    static Response of(Tray.Page page, Gateway gateway) {
+        int bytes = FIELDS_BYTES;
+        for (Delivery message : page.messages()) bytes += bytesOf(message);
+        return Response.json(200, bytes, json -> {
+            json.writeStartObject();
+            json.writeArrayPropertyStart("messages");
+            page.messages().forEach(new InboxJson(json, gateway)::write);
+            json.writeEndArray();
+            json.writeNumberProperty("ack", page.ack());
+            json.writeEndObject();
+        });
+    }
+
+    static Response of(Delivery.Ended outcome, Gateway gateway) {
+        return Response.json(200, OUTCOME_BYTES, json -> new InboxJson(json, gateway).write(outcome));
+    }
+
+    private static int bytesOf(Delivery message) {
+        return switch (message) {
+            case Delivery.Offered offer -> FIELDS_BYTES + offer.xml().size();
+            case Delivery.Told told -> FIELDS_BYTES + told.xml().size();
+            case Delivery.Ended _ -> OUTCOME_BYTES;
+        };
+    }
+
+    private void write(Delivery message) {
         json.writeStartObject();
         switch (message) {
             case Delivery.Offered(Ticket ticket, long amount, var account, String salt, Bytes xml) -> {
                 json.writeStringProperty("type", "pacs.008");
-                writePayment(json, gateway, ticket.payer(), ticket.id(), ticket.ref(), amount, account);
+                writePayment(ticket.payer(), ticket.id(), ticket.ref(), amount, account);
                 json.writeStringProperty(
                         "deadline", Instant.ofEpochMilli(ticket.deadlineMs()).toString());
                 json.writeStringProperty("salt", salt);
                 json.writeStringProperty("ticket", ticket.toString());
-                json.writeStringProperty("xml", new String(xml.array(), UTF_8));
+                writeXml(xml.array());
             }
-            case Delivery.Told told -> writeTold(json, told, gateway);
+            case Delivery.Told told -> writeTold(told);
             case Delivery.Ended(Fate fate, Pacs002.Entry status) -> {
                 json.writeStringProperty("type", SystemVerdict.TYPE);
-                writePayment(json, gateway, fate.payer(), fate.id(), fate.ref(), fate.amount(), fate.account());
+                writePayment(fate.payer(), fate.id(), fate.ref(), fate.amount(), fate.account());
                 Verdict verdict = status.verdict();
                 json.writeStringProperty("status", verdict.status());
                 if (!verdict.code().isEmpty()) json.writeStringProperty("code", verdict.code());
@@ -49,22 +97,30 @@ final class InboxJson {
                     json.writeNumberProperty("height", fate.height());
                     json.writeNumberProperty("index", fate.index());
                 }
-                var xml = new ByteArrayOutputStream(1024);
-                Pacs002.write(xml, List.of(), Stream.of(status));
-                json.writeStringProperty("xml", xml.toString(UTF_8));
+                report.reset();
+                Pacs002.write(report, List.of(), Stream.of(status));
+                writeXml(report.toByteArray());
             }
         }
         json.writeEndObject();
     }
 
-    private static void writeTold(JsonGenerator json, Delivery.Told told, Gateway gateway) {
+    /// Another bank's bytes need not be UTF-8, and must not spoil the page.
+    private void writeXml(byte[] xml) {
+        if (characters.capacity() < xml.length) characters = CharBuffer.allocate(xml.length);
+        decoder.reset().decode(ByteBuffer.wrap(xml), characters.clear(), true);
+        json.writeName("xml");
+        json.writeString(characters.array(), 0, characters.position());
+    }
+
+    private void writeTold(Delivery.Told told) {
         json.writeStringProperty("type", told.kind().type());
         Fate credit = told.credit();
         if (credit == null) {
             json.writeStringProperty("from", gateway.roster().nameOfBank(told.from()));
             json.writeStringProperty("ref", told.ref().toString());
         } else {
-            writePayment(json, gateway, told.from(), credit.id(), told.ref(), credit.amount(), credit.account());
+            writePayment(told.from(), credit.id(), told.ref(), credit.amount(), credit.account());
             json.writeStringProperty("status", credit.verdict().status());
             json.writeNumberProperty("height", credit.height());
             json.writeNumberProperty("index", credit.index());
@@ -72,17 +128,10 @@ final class InboxJson {
         }
         if (told.original() != null)
             json.writeStringProperty("original_id", told.original().toString());
-        json.writeStringProperty("xml", new String(told.xml().array(), UTF_8));
+        writeXml(told.xml().array());
     }
 
-    private static void writePayment(
-            JsonGenerator json,
-            Gateway gateway,
-            int payer,
-            UUID id,
-            Ticket.Ref ref,
-            long amount,
-            @Nullable AccountId account) {
+    private void writePayment(int payer, UUID id, Ticket.Ref ref, long amount, @Nullable AccountId account) {
         Roster roster = gateway.roster();
         json.writeStringProperty("from", roster.nameOfBank(payer));
         json.writeStringProperty("id", id.toString());

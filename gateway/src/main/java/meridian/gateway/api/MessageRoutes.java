@@ -177,21 +177,11 @@ final class MessageRoutes {
         if (limit == 0) throw new HttpError(400, "bad_parameter", "'limit' is at least 1");
         Duration timeout = call.readTimeout();
         return call.answer(
-                inTime(inboxOf(call).poll(ack, limit, timeout), timeout),
-                page -> Response.json(200, json -> {
-                    json.writeStartObject();
-                    json.writeArrayPropertyStart("messages");
-                    for (Delivery message : page.messages()) InboxJson.write(json, message, call.gateway());
-                    json.writeEndArray();
-                    json.writeNumberProperty("ack", page.ack());
-                    json.writeEndObject();
-                }));
+                inTime(inboxOf(call).poll(ack, limit, timeout), timeout), page -> InboxJson.of(page, call.gateway()));
     }
 
     private static CompletionStage<Response> outcome(Call call) {
-        return onceEnded(
-                call,
-                ended -> completedFuture(Response.json(200, json -> InboxJson.write(json, ended, call.gateway()))));
+        return onceEnded(call, ended -> completedFuture(InboxJson.of(ended, call.gateway())));
     }
 
     private static CompletionStage<Response> proof(Call call) {
