@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.client.Answer;
 import meridian.client.core.Gateway;
 import meridian.gateway.inbox.Delivery;
@@ -21,7 +22,7 @@ final class ReturnedPayments {
     private static final int TRIES = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    private record Claim(Delivery.Told told, int triesLeft, CompletableFuture<Delivery.Told> checked) {}
+    private record Claim(Delivery.Told told, int triesLeft, Consumer<Delivery.Told> then) {}
 
     private final Gateway gateway;
     private final Loop loop;
@@ -33,13 +34,11 @@ final class ReturnedPayments {
         this.loop = loop;
     }
 
-    /// Completes on the loop. The message keeps its original only if this bank is proven to have paid its sender
+    /// It answers on the loop. The message keeps its original only if this bank is proven to have paid its sender
     /// at least as much under that id, from the account that is credited now.
-    CompletableFuture<Delivery.Told> check(Delivery.Told told) {
-        if (told.original() == null) return completedFuture(told);
-        var claim = new Claim(told, TRIES, new CompletableFuture<>());
-        add(claim);
-        return claim.checked;
+    void check(Delivery.Told told, Consumer<Delivery.Told> then) {
+        if (told.original() == null) then.accept(told);
+        else add(new Claim(told, TRIES, then));
     }
 
     private void add(Claim claim) {
@@ -55,8 +54,8 @@ final class ReturnedPayments {
                     .whenComplete((holds, _) -> loop.post(() -> {
                         reading--;
                         if (holds == null && claim.triesLeft > 1)
-                            loop.after(PATIENCE, () -> add(new Claim(claim.told, claim.triesLeft - 1, claim.checked)));
-                        else claim.checked.complete(holds != null && holds ? claim.told : withoutOriginal(claim.told));
+                            loop.after(PATIENCE, () -> add(new Claim(claim.told, claim.triesLeft - 1, claim.then)));
+                        else claim.then.accept(holds != null && holds ? claim.told : withoutOriginal(claim.told));
                         advance();
                     }));
         }

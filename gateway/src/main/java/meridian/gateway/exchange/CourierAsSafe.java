@@ -1,5 +1,6 @@
 package meridian.gateway.exchange;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.gateway.courier.Courier;
 import meridian.gateway.iso.Decision;
@@ -12,19 +13,18 @@ import meridian.protocol.crypto.Hash;
 record CourierAsSafe(Courier courier) implements Safekeeping {
     @Override
     public boolean hasRoomFor(int payee) {
-        return courier.hasRoomForPaid(payee);
+        return courier.hasRoomFor(payee);
     }
 
     @Override
     public void save(Decision.Accepted transfer, Seal seal, byte[] xml, Runnable goOn) {
-        var _ = courier.before(transfer, seal, null, xml).thenRun(goOn);
+        courier.save(transfer, seal, null, xml, goOn);
     }
 
     @Override
     public void tell(Settlement paid, Hash content, int payee, byte[] xml, Consumer<Boolean> isSafe) {
-        Courier.Telling telling = courier.tellOf(paid, content, payee, null, xml);
-        var _ = telling.kept()
-                .runAfterEither(
-                        telling.over(), () -> isSafe.accept(telling.kept().isDone()));
+        var first = new CompletableFuture<Boolean>();
+        var _ = first.thenAccept(isSafe);
+        courier.tell(paid, content, payee, null, xml, () -> first.complete(true), first::complete);
     }
 }

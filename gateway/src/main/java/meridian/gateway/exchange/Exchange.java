@@ -8,7 +8,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import meridian.client.Reasons;
@@ -18,10 +17,7 @@ import meridian.client.post.Line;
 import meridian.client.post.Post;
 import meridian.gateway.courier.Courier;
 import meridian.gateway.courier.Notices;
-import meridian.gateway.followup.Originals;
-import meridian.gateway.followup.OwnIds;
-import meridian.gateway.followup.Returns;
-import meridian.gateway.followup.Statuses;
+import meridian.gateway.followup.Followups;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.inbox.Tray;
 import meridian.gateway.iso.Investigation;
@@ -45,7 +41,6 @@ import meridian.gateway.payer.Offers;
 import meridian.gateway.payer.Vouchers;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
-import meridian.gateway.store.Credits;
 import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.port.Loop;
@@ -68,12 +63,9 @@ public final class Exchange {
     private final Notices notices;
     private final BankPayer payer;
     private final OfferParts offerParts;
-    private final Function<Executor, OwnIds> ownIds;
-    private final Statuses statuses;
+    private final Followups followups;
     private final Allowance allowance;
     private final Budget.Share letters;
-    private final Originals originals;
-    private final Returns returns;
     private final Unreadable unreadable;
     private final OpenCalls calls = new OpenCalls();
 
@@ -97,27 +89,23 @@ public final class Exchange {
         unreadable = new Unreadable(gateway, loop);
         post = new Post(gateway, loop, random, this::read);
         tray = new Tray(loop, random.nextLong(1, 1L << 52));
-        var credits = new Credits(gateway, loop, index);
         receiving = new Receiving(gateway, loop, shards, post, tray, index, translator, unreadable, letters);
         isStalled = () -> gateway.status().problem().equals(Reasons.STALLED);
         courier = new Courier(gateway, loop, post, keys, spool, letters);
-        notices = new Notices(gateway, loop, post, credits, tray, spool, unreadable, letters);
+        notices = new Notices(gateway, loop, post, index, tray, spool, unreadable, letters);
         var safekeeping = new CourierAsSafe(courier);
         offers = new Offers(gateway, loop, post, safekeeping);
         vouchers = new Vouchers(gateway, loop, post, keys, offers);
         offerParts = new OfferParts(offers, vouchers, safekeeping, allowance);
         payer = new BankPayer(gateway, shards, means, this::earlierPayments);
-        ownIds = executor -> new OwnIds(gateway, keys, loop, executor);
-        originals = new Originals(gateway, loop, credits);
-        statuses = new Statuses(gateway, loop, originals, offers, receiving);
-        returns = new Returns(gateway, loop, originals, courier, payer);
+        followups = new Followups(gateway, loop, keys, index, new OffersOfBothSides(offers, receiving), payer, courier);
     }
 
     public void start() {
         receiving.start();
         post.start();
-        loop.post(courier::start);
-        loop.post(notices::start);
+        courier.start();
+        notices.start();
         loop.every(TICK, () -> {
             offers.tick();
             tray.tick();
@@ -150,8 +138,7 @@ public final class Exchange {
     /// Pays returns. It answers by the timeout, and goes on with what is open for a while.
     public CompletableFuture<List<Settlement>> giveBack(
             Translator translator, List<Return> sent, List<byte[]> cuttings, BankPayer.Caller caller) {
-        OwnIds ids = ownIds.apply(caller.executor());
-        return calls.of(returns.pay(ids, translator, sent, cuttings, allowance, caller.await(), caller.timeout()));
+        return calls.of(followups.giveBack(translator, sent, cuttings, allowance, caller));
     }
 
     /// Takes a message that moves nothing to another bank's inbox.
@@ -162,12 +149,12 @@ public final class Exchange {
     /// It fails as a [Gateway]'s read does.
     public CompletableFuture<Pacs002.Entry> statusOf(
             Translator translator, StatusRequest request, Duration timeout, Executor executor) {
-        return calls.of(statuses.of(request, ownIds.apply(executor), translator, timeout));
+        return calls.of(followups.statusOf(request, translator, timeout, executor));
     }
 
     /// See [meridian.gateway.iso.EarlierPayments]. This alone works under any version of the rules.
     public CompletableFuture<Map<UUID, UUID>> earlierPayments(List<UUID> keys, Duration timeout) {
-        return calls.of(originals.earlierPayments(keys, timeout));
+        return calls.of(followups.earlierPayments(keys, timeout));
     }
 
     /// Waits for messages to this bank.

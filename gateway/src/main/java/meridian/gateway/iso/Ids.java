@@ -66,7 +66,7 @@ public final class Ids {
                 Sha256.of("pacs.004-id/1", out -> out.text(original).text(name).text(messageId)));
     }
 
-    /// One of the row of ids that [Claims] use, from 1.
+    /// One of the row of ids that the claims of returns use, from 1.
     public static UUID ofClaim(int payer, UUID original, int place) {
         return derived(Sha256.of(
                 "pacs.004-claim/1",

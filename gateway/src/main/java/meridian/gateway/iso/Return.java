@@ -103,12 +103,12 @@ public record Return(
 
     /// It is 0 if it has a `RtrId`, and otherwise stands for its date as that is spelled, which is all that 5.0.0
     /// compares.
-    int mark() {
+    public int mark() {
         return Identity.nameIn(name).isEmpty() ? markOf(transaction.identity().date()) : 0;
     }
 
     /// Those of the returns that have its date, however they spell it. Empty if it has a `RtrId`.
-    Set<Integer> marksOfTwins() {
+    public Set<Integer> marksOfTwins() {
         if (mark() == 0) return Set.of();
         String date = transaction.identity().date();
         return Stream.concat(Stream.of(date), ZonedDates.spellingsOf(MessageReader.dayOf(date)))

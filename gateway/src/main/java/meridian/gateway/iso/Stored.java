@@ -29,7 +29,7 @@ public record Stored(Operation operation, Answer outcome, long timeMs, boolean i
                 && IdentifierCheck.announcesMessage(transfer.reference());
     }
 
-    public static Operation pointer(UUID from, UUID to) {
+    public static Operation.Cancel pointer(UUID from, UUID to) {
         var bytes = ByteBuffer.allocate(POINTER_BYTES).put(POINTER);
         bytes.putLong(to.getMostSignificantBits()).putLong(to.getLeastSignificantBits());
         return new Operation.Cancel(from, Reference.of(bytes.array()));

@@ -78,9 +78,6 @@ public interface Spool {
     /// Gives null if it cannot be read just now, and no bytes if it is gone.
     void read(Item item, Consumer<byte @Nullable []> then);
 
-    /// The same for a caller that waits for the disk.
-    byte @Nullable [] read(Item item);
-
     /// Completes with whether it would now survive a power cut.
     CompletableFuture<Boolean> put(Item item, byte[] letter);
 

@@ -73,15 +73,6 @@ public final class StoredSpool implements Spool {
     }
 
     @Override
-    public byte @Nullable [] read(Item item) {
-        try {
-            return orNone(rows().letterOf(item));
-        } catch (UnavailableException _) {
-            return null;
-        }
-    }
-
-    @Override
     public CompletableFuture<Boolean> put(Item item, byte[] letter) {
         return onLoop(rows -> {
             rows.put(item, letter);

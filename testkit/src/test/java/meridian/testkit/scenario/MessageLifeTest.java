@@ -25,8 +25,6 @@ import meridian.protocol.message.PostMessage;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.operation.Operations;
-import meridian.testkit.ExpectedFailure;
-import meridian.testkit.KnownBug;
 import meridian.testkit.invariant.Agreement.Offer;
 import meridian.testkit.invariant.Restitution.Part;
 import meridian.testkit.simulation.Consortium;
@@ -220,7 +218,6 @@ class MessageLifeTest {
     }
 
     @Test
-    @KnownBug("message_not_saved")
     void soIsOneThatIsSavedJustBefore() {
         Offer original = banks.paid(10);
         payee.spool().shareWith(0);
@@ -238,8 +235,7 @@ class MessageLifeTest {
         suspendPayee(false);
         consortium.runFor(ofMinutes(1));
 
-        Verdict status = statusOfReturn(original);
-        ExpectedFailure.promise(() -> assertEquals(Verdict.PAID, status));
+        assertEquals(Verdict.PAID, statusOfReturn(original));
     }
 
     private void suspendPayee(boolean isSuspended) {

@@ -15,16 +15,15 @@ import meridian.protocol.wire.Reader;
 import org.jspecify.annotations.Nullable;
 
 /// The rules by which sender and receiver alike keep a message in their [Spool].
-final class Custody {
+final class LetterCustody {
     /// It outlasts a long weekend.
     private static final Duration LIFE = Duration.ofDays(7);
 
     /// No message runs out so soon after a start, when a clock may yet be set right and a receiver may yet return. It
-    /// is
-    /// shorter than the [life][meridian.gateway.exchange.Lives] that a knock begins.
+    /// is shorter than the life that a knock begins.
     private static final Duration GRACE = Duration.ofMinutes(5);
 
-    private static final System.Logger LOG = System.getLogger(Custody.class.getName());
+    private static final System.Logger LOG = System.getLogger(LetterCustody.class.getName());
 
     private final Gateway gateway;
     private final Loop loop;
@@ -32,7 +31,7 @@ final class Custody {
     private final long startNanos;
     private final long startMs;
 
-    Custody(Gateway gateway, Loop loop, Spool spool) {
+    LetterCustody(Gateway gateway, Loop loop, Spool spool) {
         this.gateway = gateway;
         this.loop = loop;
         this.spool = spool;
@@ -58,17 +57,26 @@ final class Custody {
         return null;
     }
 
-    /// Says whether its time is over by the ledger's clock and by this gateway's, whose steps ahead do not count. If
-    /// so,
-    /// it is left to the operator, and the caller ends it.
-    boolean runsOut(Item item) {
+    /// The time of a message is over if it was made before this, by the ledger's clock and by this gateway's, whose
+    /// steps ahead do not count.
+    long runOutBeforeMs() {
         long runningMs = Duration.ofNanos(loop.nanoTime() - startNanos).toMillis();
+        if (runningMs < GRACE.toMillis()) return Long.MIN_VALUE;
         long ownMs = Math.min(loop.wallMillis(), startMs + runningMs);
-        long ageMs = Math.min(gateway.agents().timeMillis(), ownMs) - item.madeMs();
-        if (ageMs <= LIFE.toMillis() || runningMs < GRACE.toMillis()) return false;
+        return Math.min(gateway.agents().timeMillis(), ownMs) - LIFE.toMillis();
+    }
+
+    /// If its time is over, it is [set aside][#setAside], and the caller ends it.
+    boolean runsOut(Item item) {
+        if (item.madeMs() >= runOutBeforeMs()) return false;
+        setAside(item);
+        return true;
+    }
+
+    /// Leaves one that has run out to the operator.
+    void setAside(Item item) {
         log(Level.ERROR, item, "has run out: nobody has acknowledged it in seven days");
         spool.setAside(item);
-        return true;
     }
 
     void reportVoided(Item item) {

@@ -1,0 +1,114 @@
+package meridian.gateway.followup;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import meridian.gateway.iso.Ids;
+import meridian.gateway.iso.Obstacle;
+import meridian.gateway.iso.Return;
+import meridian.gateway.iso.Stored;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.Reference;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps the returns of one payment within its amount, with no state but the ledger's. A return first *claims* its
+/// amount, by a cancel under the first unused one of a row of ids. It is paid only if it fits beside every earlier
+/// claim that has been paid or still can be, and is the *twin* of none of them. Twins have no `RtrId`, and the same
+/// amount and date. `model/messages.py` checks that.
+record ClaimRow(Return.Credit original, Return sent, long amount) {
+    private static final int MOST = 100;
+    private static final byte TAG = 0x0E;
+    private static final int BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
+
+    /// Where a return stands in the row.
+    sealed interface Standing {}
+
+    /// It may be paid, and that holds for ever.
+    record Granted() implements Standing {}
+
+    record Denied(Obstacle why) implements Standing {}
+
+    /// It has no place yet. Only reading the row again tells who has got the one that this cancel asks for.
+    record Unclaimed(Operation.Cancel claim) implements Standing {}
+
+    /// It depends on what becomes of this earlier return.
+    record Behind(UUID first) implements Standing {}
+
+    /// @param mark see [Return#mark]
+    private record Claim(UUID id, long amount, int mark) {}
+
+    /// A rule of a [Dossier].
+    Standing standing(Dossier dossier) {
+        if (amount > original.amount()) return new Denied(Obstacle.ABOVE_ORIGINAL);
+        var own = new Claim(sent.id(), amount, sent.mark());
+        var earlier = new ArrayList<Claim>();
+        for (int place = 1; place <= MOST; place++) {
+            UUID at = Ids.ofClaim(original.from().bank(), original.id(), place);
+            Optional<Stored> found = dossier.get(new Wanted.UnderOwnId(at, false));
+            if (found.isEmpty()) return behind(earlier, cancelOf(own, at), dossier);
+            Claim claim = claimIn(found.get());
+            if (own.equals(claim)) return behind(earlier, null, dossier);
+            // An id pays once, so a copy with another amount cannot be paid beside this one.
+            if (claim != null && !claim.id.equals(own.id)) earlier.add(claim);
+        }
+        return new Denied(Obstacle.TOO_MANY_RETURNS);
+    }
+
+    /// @param toClaim null if it has its place
+    private Standing behind(List<Claim> earlier, Operation.@Nullable Cancel toClaim, Dossier dossier) {
+        List<Optional<Stored>> outcomes =
+                dossier.each(earlier, claim -> dossier.get(new Wanted.UnderOwnId(claim.id, false)));
+        Set<Integer> marksOfTwins = sent.marksOfTwins();
+        Predicate<Claim> isTwin = claim -> marksOfTwins.contains(claim.mark) && claim.amount == amount;
+        var unsettled = new ArrayList<Claim>();
+        var counted = new HashSet<UUID>();
+        long left = original.amount();
+        for (int i = 0; i < earlier.size(); i++) {
+            Stored used = outcomes.get(i).orElse(null);
+            if (used == null) {
+                unsettled.add(earlier.get(i));
+            } else if (used.outcome().isApplied() && used.operation() instanceof Operation.Transfer paid) {
+                if (paid.amount() == amount && isTwin.test(earlier.get(i)))
+                    return new Denied(Obstacle.SAME_AS_EARLIER_RETURN);
+                if (counted.add(used.id())) left = Math.max(0, left - paid.amount());
+            }
+        }
+        if (amount > left) return new Denied(Obstacle.ABOVE_ORIGINAL);
+        if (toClaim != null) return new Unclaimed(toClaim);
+        List<Claim> ahead = allFit(unsettled, left - amount)
+                ? unsettled.stream().filter(isTwin).toList()
+                : unsettled;
+        return ahead.isEmpty() ? new Granted() : new Behind(ahead.getFirst().id);
+    }
+
+    private static boolean allFit(List<Claim> claims, long room) {
+        long free = room;
+        for (Claim claim : claims) {
+            if (claim.amount > free) return false;
+            free -= Math.max(0, claim.amount);
+        }
+        return true;
+    }
+
+    private static Operation.Cancel cancelOf(Claim claim, UUID at) {
+        var bytes = ByteBuffer.allocate(BYTES)
+                .put(TAG)
+                .putLong(claim.id.getMostSignificantBits())
+                .putLong(claim.id.getLeastSignificantBits())
+                .putLong(claim.amount)
+                .putInt(claim.mark);
+        return new Operation.Cancel(at, Reference.of(bytes.array()));
+    }
+
+    private static @Nullable Claim claimIn(Stored stored) {
+        if (!(stored.operation() instanceof Operation.Cancel cancel)) return null;
+        var bytes = ByteBuffer.wrap(cancel.reference().bytes());
+        if (bytes.remaining() != BYTES || bytes.get() != TAG) return null;
+        return new Claim(new UUID(bytes.getLong(), bytes.getLong()), bytes.getLong(), bytes.getInt());
+    }
+}
