@@ -1,6 +1,13 @@
 package meridian.testkit;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,6 +21,12 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.client.core.Gateway;
+import meridian.gateway.iso.Decision;
+import meridian.gateway.iso.EarlierReleases;
+import meridian.protocol.agent.CutOver;
+import meridian.protocol.operation.Operation;
+import meridian.protocol.operation.OperationsBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,8 +71,7 @@ class BoundariesTest {
                 .that()
                 .resideInAPackage("meridian." + module + "..")
                 .should()
-                .dependOnClassesThat(
-                        resideInAnyPackage("meridian..").and(DescribedPredicate.not(resideInAnyPackage(packages))))
+                .dependOnClassesThat(resideInAnyPackage("meridian..").and(not(resideInAnyPackage(packages))))
                 .check(CODE);
     }
 
@@ -157,6 +169,27 @@ class BoundariesTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(Arrays.copyOf(jobs, jobs.length - 1))
+                .check(CODE);
+    }
+
+    @Test
+    void whatFindsThePaymentsOfEarlierReleasesCannotPay() {
+        String legacy = "meridian.gateway.iso.legacy";
+        noClasses()
+                .that(resideInAnyPackage(legacy).or(equivalentTo(EarlierReleases.class)))
+                .should()
+                .dependOnClassesThat(belongToAnyOf(Decision.class, Gateway.class, OperationsBuilder.class))
+                .orShould()
+                .callConstructorWhere(
+                        target(owner(assignableTo(Operation.class).and(not(equivalentTo(Operation.Cancel.class))))))
+                .check(CODE);
+        noClasses()
+                .that()
+                .haveNameMatching("meridian\\.gateway\\.iso\\.(Decider|Decision|Kinship|Likeness|Identity)(\\$.*)?")
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(legacy).or(equivalentTo(CutOver.class)))
+                .orShould()
+                .callMethodWhere(target(nameMatching("cutOver|fourth|isUpgraded|rulesVersion")))
                 .check(CODE);
     }
 

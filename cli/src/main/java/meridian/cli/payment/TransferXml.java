@@ -22,7 +22,6 @@ import meridian.client.Answer;
 import meridian.client.Turn;
 import meridian.gateway.access.Scope;
 import meridian.gateway.iso.Decider;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Document;
@@ -38,6 +37,8 @@ import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.legacy.FormerPayer;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.operation.AccountId;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,8 @@ final class TransferXml implements PaymentFile {
     private final List<Unhandled> unhandled;
     private final List<Payment> payments;
     private final Payers payers;
-    private final Past past;
+    private final FormerPayer former;
+    private final @Nullable ZoneId stampZone;
     private final Spellings spellings;
 
     /// What a gateway has added to a row's answer.
@@ -63,10 +65,11 @@ final class TransferXml implements PaymentFile {
     private boolean keepsExtras;
 
     TransferXml(Document document, Translator translator, @Nullable ZoneId stampZone, Spellings spellings) {
-        past = new Past(Past.ASSUMED.hasWon(), stampZone);
+        this.stampZone = stampZone;
         unhandled = document.unhandled();
         payments = translator.translate(document.messages());
         payers = translator.payers();
+        former = new FormerPayer(payers);
         this.spellings = spellings;
         extras = new AtomicReferenceArray<>(payments.size());
     }
@@ -135,9 +138,9 @@ final class TransferXml implements PaymentFile {
     /// What its bank's gateway would decide if none of its ids were used.
     private Decision rehearsed(int row) {
         Payment payment = payments.get(row);
-        int bank = payment.bankToAsk();
-        Instruction sent = bank < 0 ? payment.instructionAt(bank) : payment.instructionToSend();
-        return new Decider(payers, bank, Rejecting.PERMANENT, past).decide(sent);
+        int bank = former.bankToAsk(payment);
+        Instruction sent = bank < 0 ? payment.instructionAt(bank) : former.instructionToSend(payment);
+        return new Decider(payers, bank, Rejecting.PERMANENT, Legacy.assumed(payers, bank, stampZone)).decide(sent);
     }
 
     @Override
@@ -152,7 +155,7 @@ final class TransferXml implements PaymentFile {
     /// Also for an invalid row: a rejection must be certified, and an earlier run may have paid it.
     @Override
     public @Nullable String bankToAsk(int row) {
-        int bank = payments.get(row).bankToAsk();
+        int bank = former.bankToAsk(payments.get(row));
         return bank < 0 ? null : spellings.banks().get(bank);
     }
 
@@ -176,7 +179,7 @@ final class TransferXml implements PaymentFile {
         var bytes = new ByteArrayOutputStream(rows.length * TYPICAL_INSTRUCTION_BYTES);
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             List<Instruction> instructions = IntStream.of(rows)
-                    .mapToObj(row -> payments.get(row).instructionToSend())
+                    .mapToObj(row -> former.instructionToSend(payments.get(row)))
                     .toList();
             InstructionJson.write(json, instructions, spellings::format, spellings.decimals());
         }

@@ -30,6 +30,7 @@ import meridian.gateway.iso.Router.Match;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.SealedTransaction;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.legacy.ShortSeals;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.json.Json;
@@ -156,7 +157,7 @@ public final class VerifyMessageCommand implements Subcommand {
         try {
             var sealed = SealedTransaction.among(
                     withId, transfer.reference(), HexFormat.of().parseHex(salt), true);
-            SealedTransaction.caveatOn(transfer.reference(), sealed.seal(), receipt, genesis)
+            ShortSeals.caveatOn(transfer.reference(), sealed.seal(), receipt, genesis)
                     .ifPresent(Terminal::note);
             return sealed.payment();
         } catch (MalformedException e) {

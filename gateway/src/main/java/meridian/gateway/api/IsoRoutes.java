@@ -13,7 +13,6 @@ import meridian.client.UnavailableException;
 import meridian.gateway.access.Scope;
 import meridian.gateway.iso.AgentsJson;
 import meridian.gateway.iso.Decider;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Directory;
 import meridian.gateway.iso.Document;
@@ -22,10 +21,12 @@ import meridian.gateway.iso.InstructionJson;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.json.Orders;
 import meridian.gateway.payer.BankPayer;
@@ -108,8 +109,9 @@ final class IsoRoutes {
         };
         if (!wasProven || payments.stream().anyMatch(payment -> mayRestOnNews(payment, call))) {
             if (call.rosterCheck() == Call.RosterCheck.FAILED) {
-                var decider = new Decider(
-                        BankPayer.payersAt(call.gateway()), call.gateway().bank(), Rejecting.ALL, Past.ASSUMED);
+                Payers payers = BankPayer.payersAt(call.gateway());
+                int bank = call.gateway().bank();
+                var decider = new Decider(payers, bank, Rejecting.ALL, Legacy.assumed(payers, bank, null));
                 return CompletableFuture.completedFuture(report.apply(new Settled(
                         instructions.stream()
                                 .map(each -> Settlement.uncertified(

@@ -152,7 +152,7 @@ public final class Exchange {
         return calls.of(followups.statusOf(request, translator, timeout, executor));
     }
 
-    /// See [meridian.gateway.iso.EarlierPayments]. This alone works under any version of the rules.
+    /// See [meridian.gateway.iso.legacy.EarlierPayments]. This alone works under any version of the rules.
     public CompletableFuture<Map<UUID, UUID>> earlierPayments(List<UUID> keys, Duration timeout) {
         return calls.of(followups.earlierPayments(keys, timeout));
     }

@@ -24,7 +24,6 @@ import meridian.gateway.payer.BankPayer;
 import meridian.gateway.shard.Shards;
 import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.InboxProgress;
-import meridian.gateway.store.LetterShelf;
 import meridian.gateway.store.Seen;
 import meridian.gateway.store.StoreKeeper;
 import meridian.gateway.store.StoredSpool;

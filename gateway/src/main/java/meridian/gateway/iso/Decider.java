@@ -1,6 +1,5 @@
 package meridian.gateway.iso;
 
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Status;
@@ -34,19 +32,6 @@ public record Decider(Payers payers, int bank, Rejecting rejecting, EarlierRelea
             return obstacle.isPermanent()
                     || (this == ALL && obstacle.canReject() && obstacle != Obstacle.UNKNOWN_PAYER_BANK);
         }
-    }
-
-    /// What counts only on a ledger that an earlier release has run.
-    ///
-    /// @param hasWon see [WonAgents]
-    /// @param zone of a `CreDtTm` that has no offset, if it is known
-    public record Past(Predicate<Agent> hasWon, @Nullable ZoneId zone) {
-        /// For a rehearsal, which asks no gateway.
-        public static final Past ASSUMED = new Past(_ -> true, null);
-    }
-
-    public Decider(Payers payers, int bank, Rejecting rejecting, Past past) {
-        this(payers, bank, rejecting, new Legacy(payers, bank, past.hasWon, past.zone));
     }
 
     /// For a transaction none of whose [#idsOf] is used.

@@ -88,7 +88,7 @@ public final class LedgerCalls {
     }
 
     /// As far as this gateway knows. Such a bank can still read.
-    boolean isSuspended() {
+    public boolean isSuspended() {
         Roster known = gateway.roster();
         return known.hasBank(gateway.bank()) && known.bank(gateway.bank()).suspended();
     }

@@ -7,7 +7,7 @@ import meridian.gateway.iso.Message.Transaction;
 ///
 /// @param payerBank see [Payers#bankOf]. Negative if there is none
 /// @param listedBank where the directory has the agent that pays. Likewise
-/// @param formerBank another than the payer at which an earlier release may have paid it. Likewise
+/// @param formerBank another than the payer at which a release up to 3.0.0 would have paid it. Likewise
 /// @param payeeBank likewise
 public record Payment(
         Message message,
@@ -17,26 +17,13 @@ public record Payment(
         int formerBank,
         int payeeBank,
         Instruction instruction) {
-    /// The bank that is likeliest to have a word on it, or a negative number. The payer holds what another may have
-    /// paid.
-    public int bankToAsk() {
-        return formerBank >= 0 ? formerBank : bankOfAccounts();
-    }
-
-    /// What to send to [#bankToAsk], whose gateway finds out for itself whether it is the payer.
-    public Instruction instructionToSend() {
-        if (formerBank < 0) return instruction;
-        Obstacle why = payerBank < 0 ? Obstacle.UNKNOWN_PAYER_BANK : Obstacle.BEFORE_CUT_OVER;
-        return instruction.with(null, instruction.to(), why);
-    }
-
     /// The deadline that it would have without the gateway's own limit for messages.
     public long ownDeadlineMs() {
         Period own = transaction.route().limit(transaction.period(), Duration.ZERO);
         return Math.max(instruction.deadlineMs(), own.untilMs());
     }
 
-    private int bankOfAccounts() {
+    public int bankOfAccounts() {
         return payerBank >= 0 ? payerBank : listedBank;
     }
 

@@ -183,7 +183,7 @@ public record Seal(Reference reference, String salt, int mask, long checkKey) {
     }
 
     /// Whether a transfer's short reference may be a seal from before 5.0.0.
-    static boolean mayBeOfEarlierRelease(Reference stored) {
+    public static boolean mayBeOfEarlierRelease(Reference stored) {
         return keyIdOf(stored).isPresent() && isOfTransfer(stored) && !isPointedTo(stored);
     }
 

@@ -3,12 +3,9 @@ package meridian.gateway.iso;
 import static meridian.protocol.wire.MalformedException.require;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import meridian.protocol.crypto.Hash;
-import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.Reference;
-import meridian.protocol.proof.Receipt;
 import meridian.protocol.wire.MalformedException;
 
 /// The transaction that an operation on the ledger is sealed with.
@@ -33,19 +30,6 @@ public record SealedTransaction(Payment payment, Seal seal) {
                         ? "cannot tell: the transaction has an element that versions of the schema shape differently, and may"
                                 + " have been paid in another; check the message as the payer's bank sent it, with its salt"
                         : "this is not the transaction that was paid, or not its salt");
-    }
-
-    /// What a reader must be told of a transfer that has only a part of its seal's hash. Gateways wrote such ones
-    /// before version 4 of the rules.
-    ///
-    /// @throws MalformedException if no gateway can have written it
-    public static Optional<String> caveatOn(Reference stored, Seal seal, Receipt receipt, Genesis genesis) {
-        if (Seal.hasWholeHashOf(seal.reference(), stored)) return Optional.empty();
-        long lastMs = ShortSeals.lastMs(ShortSeals.switchAmong(receipt.handovers(), genesis, receipt.stamp() != null));
-        require(
-                !stored.isLongSeal() && receipt.anchor().commit().timeMillis() <= lastMs,
-                "the transfer has only a part of the seal's hash, which its payer could fit to another message too");
-        return Optional.of("only 144 bits of the seal's hash were compared, since the transfer has no more");
     }
 
     /// Fails for a cancel that says nothing of the transaction with its id.

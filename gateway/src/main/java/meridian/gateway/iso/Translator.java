@@ -123,9 +123,8 @@ public record Translator(
         int formerBank = debtorsBank >= 0
                 ? debtorsBank
                 : byRows.bankOf(route.debtor().agent().inNoSystem());
-        boolean wasAnothers = formerBank != (payerBank >= 0 ? payerBank : listedBank)
-                && (payerBank >= 0 || listedBank < 0)
-                && Age.mayPredateCutOver(transaction.identity(), payers, null);
+        boolean wasAnothers =
+                formerBank != (payerBank >= 0 ? payerBank : listedBank) && (payerBank >= 0 || listedBank < 0);
         return new Payment(
                 message,
                 transaction,

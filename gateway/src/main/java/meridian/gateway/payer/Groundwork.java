@@ -10,14 +10,14 @@ import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Agent;
 import meridian.gateway.iso.Decider;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.SaltKeys;
-import meridian.gateway.iso.WonAgents;
+import meridian.gateway.iso.legacy.Legacy;
+import meridian.gateway.iso.legacy.WonAgents;
 import org.jspecify.annotations.Nullable;
 
 /// Finds out what a [Decider] must know of the ledger, before one call's transactions go to their shards. As a rule
@@ -45,7 +45,9 @@ final class Groundwork {
             boolean mayDeposit) {
         /// By what the gateway has proven so far.
         Decider decider(Set<Agent> won) {
-            return new Decider(BankPayer.payersAt(gateway), gateway.bank(), rejecting, new Past(won::contains, zone));
+            Payers payers = BankPayer.payersAt(gateway);
+            return new Decider(
+                    payers, gateway.bank(), rejecting, new Legacy(payers, gateway.bank(), won::contains, zone));
         }
     }
 

@@ -27,6 +27,7 @@ import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.iso.legacy.ShortSeals;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.letter.SignedVerdict;
 import meridian.protocol.crypto.Hash;
@@ -180,7 +181,7 @@ record ProvenMessage(
                     named < 0 || named == transfer.to().bank(),
                     "the money went to another bank than the message names, by the directory as it is now");
             if (seal != null)
-                SealedTransaction.caveatOn(
+                ShortSeals.caveatOn(
                                 transfer.reference(),
                                 seal,
                                 paid,

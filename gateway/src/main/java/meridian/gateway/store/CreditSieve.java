@@ -9,8 +9,8 @@ import java.util.function.Predicate;
 import meridian.client.core.Gateway;
 import meridian.client.table.TableChanges;
 import meridian.client.view.FeedReader;
-import meridian.gateway.iso.EarlierPayments;
 import meridian.gateway.iso.Seal;
+import meridian.gateway.iso.legacy.EarlierPayments;
 import meridian.gateway.store.CreditPage.Credit;
 import meridian.protocol.proof.FeedEntry;
 

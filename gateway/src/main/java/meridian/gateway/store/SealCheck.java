@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Seal;
-import meridian.gateway.iso.ShortSeals;
+import meridian.gateway.iso.legacy.ShortSeals;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;

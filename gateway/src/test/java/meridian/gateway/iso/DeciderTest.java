@@ -19,8 +19,9 @@ import java.util.Map;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
+import meridian.gateway.iso.legacy.EarlierPayments;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
@@ -354,7 +355,10 @@ class DeciderTest {
 
     private Decider decider() {
         return new Decider(
-                payers(), 0, Rejecting.ALL, new Past(agent -> agent.bic().startsWith("WONN"), zone));
+                payers(),
+                0,
+                Rejecting.ALL,
+                new Legacy(payers(), 0, agent -> agent.bic().startsWith("WONN"), zone));
     }
 
     private Payers payers() {

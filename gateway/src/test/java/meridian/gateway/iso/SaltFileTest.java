@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.UUID;
 import meridian.client.Answer;
 import meridian.client.Basis;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.genesis.Genesis;
 import meridian.protocol.operation.AccountId;

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
+import meridian.gateway.iso.legacy.FormerPayer;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
@@ -75,8 +76,11 @@ class TranslatorTest {
                 + Shorthand.party("Cdtr", "member=$0", "id=$0-9");
         Payment payment = translate("member,9,$1\n", "2027-01-09T12:00:00Z", "2027-01-09", parties);
 
-        assertEquals(1, payment.bankToAsk());
-        assertEquals(Obstacle.UNKNOWN_PAYER_BANK, payment.instructionToSend().obstacle());
+        var view = new AgentView(AgentRegister.founding(genesis.roster()), cutOver, 0);
+        var former = new FormerPayer(new Payers(genesis, genesis.roster(), view));
+        assertEquals(1, former.bankToAsk(payment));
+        assertEquals(
+                Obstacle.UNKNOWN_PAYER_BANK, former.instructionToSend(payment).obstacle());
     }
 
     private Payment translate(String rows, String now, String date, String parties) throws IOException {

@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Feed;
 import meridian.client.core.Gateway;
-import meridian.gateway.iso.EarlierPayments;
+import meridian.gateway.iso.legacy.EarlierPayments;
 import meridian.protocol.proof.FeedEntry;
 
 /// Reads the whole feed for each question, at a simulated gateway that keeps no index of it.

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.client.Await;
 import meridian.gateway.iso.Decider;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Directory;
@@ -26,6 +25,7 @@ import meridian.gateway.iso.Route;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.payer.BankPayer;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
@@ -94,7 +94,8 @@ record MessageDesk(World world, int bank) {
                                         AgentEntry.EARLIEST,
                                         known.roster().nameOfBank(bank))));
         var view = new AgentView(register, CutOver.foundedOn(FourthRules.VERSION), AFTER_EVERY_DATE);
-        var decider = new Decider(new Payers(known.genesis(), known.roster(), view), bank, Rejecting.ALL, Past.ASSUMED);
+        var payers = new Payers(known.genesis(), known.roster(), view);
+        var decider = new Decider(payers, bank, Rejecting.ALL, Legacy.assumed(payers, bank, null));
         if (!(decider.decide(instruction) instanceof Decision.Write write)) return;
         Stream.concat(
                         Stream.of(write.operation(KEYS.seal(write.content()), decider.payers())),

@@ -21,6 +21,7 @@ import meridian.gateway.iso.Pacs008;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.Route;
 import meridian.gateway.iso.Translator;
+import meridian.gateway.iso.legacy.FormerPayer;
 import meridian.gateway.payer.BankPayer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -194,7 +195,7 @@ class SpellingsApiTest extends FollowUpsOverHttp {
         try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
             InstructionJson.write(
                     json,
-                    List.of(payments.getFirst().instructionToSend()),
+                    List.of(new FormerPayer(payers).instructionToSend(payments.getFirst())),
                     account -> account.format(payers.roster().nameOfBank(account.bank())),
                     2);
         }

@@ -18,7 +18,6 @@ import meridian.client.Await;
 import meridian.client.Status;
 import meridian.gateway.iso.Agent;
 import meridian.gateway.iso.Decider;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Identity;
@@ -28,6 +27,7 @@ import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
 import meridian.gateway.iso.Variants;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.payer.BankPayer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
@@ -161,7 +161,8 @@ class UnaskedLotsTest {
     }
 
     private CompletableFuture<Settled> pay(SimGateway at, Duration timeout, Instruction... sent) {
-        var decider = new Decider(BankPayer.payersAt(at.core()), 0, Rejecting.ALL, Past.ASSUMED);
+        var payers = BankPayer.payersAt(at.core());
+        var decider = new Decider(payers, 0, Rejecting.ALL, Legacy.assumed(payers, 0, null));
         for (Instruction each : sent) {
             var write = (Decision.Write) decider.decide(each);
             Stream.concat(

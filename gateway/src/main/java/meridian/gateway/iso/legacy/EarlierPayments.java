@@ -1,4 +1,4 @@
-package meridian.gateway.iso;
+package meridian.gateway.iso.legacy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +8,8 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import meridian.gateway.iso.Ids;
+import meridian.gateway.iso.Seal;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.genesis.FourthRules;
 import meridian.protocol.genesis.Genesis;

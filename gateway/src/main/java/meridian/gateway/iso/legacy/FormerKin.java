@@ -1,4 +1,4 @@
-package meridian.gateway.iso;
+package meridian.gateway.iso.legacy;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -6,8 +6,17 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import meridian.gateway.iso.EarlierPayments.Origin;
+import meridian.gateway.iso.Agent;
+import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Identity.AgentKind;
+import meridian.gateway.iso.Ids;
+import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Kin;
+import meridian.gateway.iso.Kinship;
+import meridian.gateway.iso.NameStem;
+import meridian.gateway.iso.Naming;
+import meridian.gateway.iso.Payers;
+import meridian.gateway.iso.legacy.EarlierPayments.Origin;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;

@@ -1,8 +1,11 @@
-package meridian.gateway.iso;
+package meridian.gateway.iso.legacy;
 
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import meridian.gateway.iso.Identity;
+import meridian.gateway.iso.Payers;
+import meridian.gateway.iso.Stamp;
 import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.agent.CutOver;

@@ -1,10 +1,17 @@
-package meridian.gateway.iso;
+package meridian.gateway.iso.legacy;
 
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import meridian.gateway.iso.Agent;
+import meridian.gateway.iso.EarlierReleases;
+import meridian.gateway.iso.Identity;
+import meridian.gateway.iso.Instruction;
+import meridian.gateway.iso.Kin;
+import meridian.gateway.iso.Payers;
+import meridian.gateway.iso.Stored;
 import meridian.protocol.agent.CutOver;
 import meridian.protocol.roster.Bank;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package meridian.gateway.iso;
+package meridian.gateway.iso.legacy;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,6 +12,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Status;
+import meridian.gateway.iso.Agent;
+import meridian.gateway.iso.Ids;
+import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.json.Vocabulary;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Operation;
