@@ -4,8 +4,8 @@ This is step 7 of [the engine](engine.md). The messages are few beside payments,
 
 ## The problem
 
-- A message's state was three futures, three booleans and two enums, which a dozen methods read and changed. Its file was read on the hub, at each resend too.
-- A return was a chain of a dozen futures over mutable fields, and its claim was a recursion through futures. A pacs.028 was another 20. Both read the store on the hub.
+- A message's state was three futures, three booleans and two enums. Its file was read on the hub, at each resend too.
+- A return and a pacs.028 were chains of futures over mutable fields, and a claim was a recursion through futures. Both read the store on the hub.
 
 ## The courier
 
@@ -22,13 +22,15 @@ Two things changed on purpose:
 - A message that an earlier life has left becomes `Safe` only once the ledger shows its transfer. Before, the receiver's word was enough to set its mark.
 - A suspended bank can set no mark. The old code called the mark set and deleted the message, so a pacs.028 stayed `PDNG` until a resend. The mark is now `BARRED`: callers do not wait for it, and the message stays until it is set. `MessageLifeTest.soIsOneThatIsSavedJustBefore` was a known bug.
 
+**A wrong guess.** The old courier replaced a message's errand when a newer file of it turned up, and the first draft did the same. But the list of files now comes later than the first requests. A recall that was resent at a start, after a step of the clock, was told that it could not be saved. Seed 1 of `MessageSeedsTest` found it, and `DamagedSpoolTest` now has the case. Nothing is replaced any more: a newer file only lengthens the message's life.
+
 ## Returns and status requests
 
-Finding a payment takes up to eight reads, each of which depends on the last.
+Finding a payment takes several rounds of reads, each of which depends on the last.
 
 | Way | Why not, or what was chosen |
 |---|---|
-| A state for each read | About twenty states, which share one growing bag of fields. It is the old chain with names, and was not built |
+| A state for each read | Many states, which share one growing bag of fields. It is the old chain with names, and was not built |
 | Read all that might be needed, then decide | The reads depend on each other's answers, and most requests need two |
 | **A plain function of the facts so far** | Where it lacks a fact it stops, and runs again once that has come. The rules read from top to bottom, and the state is the `Dossier` |
 

@@ -10,17 +10,18 @@ import java.util.concurrent.CompletionStage;
 import meridian.client.Answer;
 import meridian.client.Basis;
 import meridian.gateway.iso.Decider;
-import meridian.gateway.iso.Decider.Past;
 import meridian.gateway.iso.Decider.Rejecting;
 import meridian.gateway.iso.Decision;
 import meridian.gateway.iso.Document;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.Pacs008;
+import meridian.gateway.iso.Payers;
 import meridian.gateway.iso.Payment;
 import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.iso.Settled;
 import meridian.gateway.iso.Settlement;
+import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.payer.BankPayer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.operation.Outcome;
@@ -64,7 +65,8 @@ final class RehearsedMessages {
         Document document = Pacs008.readAndKeep(call.request().body(), null, 1).document();
         List<Payment> payments = call.tenant().translator().translate(document.messages());
         int bank = call.gateway().bank();
-        var decider = new Decider(BankPayer.payersAt(call.gateway()), bank, Rejecting.ALL, Past.ASSUMED);
+        Payers payers = BankPayer.payersAt(call.gateway());
+        var decider = new Decider(payers, bank, Rejecting.ALL, Legacy.assumed(payers, bank, null));
         List<Settlement> settlements = payments.stream()
                 .map(payment -> settle(payment.instructionAt(bank), decider))
                 .toList();

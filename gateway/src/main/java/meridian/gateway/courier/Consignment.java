@@ -60,6 +60,7 @@ final class Consignment {
     private final Copies copies;
     private final List<CourierCaller> callers = new ArrayList<>();
     private ConsignmentState state;
+    private long madeMs;
     private Reach reach = Reach.NOT_REACHED;
 
     /// Its present round of repeats. Null until its turn has come.
@@ -75,6 +76,7 @@ final class Consignment {
     Consignment(Spool.Item item, @Nullable Text text, Consumer<ConsignmentEffect> out) {
         this.item = item;
         this.out = out;
+        madeMs = item.madeMs();
         copies = new Copies(text == null);
         if (text != null) hold(text);
         if (text != null) state = new Intended(Doubt.FRESH);
@@ -115,7 +117,7 @@ final class Consignment {
             case ConsignmentEvent.Shelved(boolean isDone) -> copies.shelved(isDone);
             case ConsignmentEvent.Marked(Mark mark) -> state = ((Kept) state).with(mark);
             case ConsignmentEvent.Found(TransferCheck.Finding finding) -> found(finding, now);
-            case ConsignmentEvent.Superseded _ -> end(End.SUPERSEDED);
+            case ConsignmentEvent.Twinned(long twinsMs) -> madeMs = Math.max(madeMs, twinsMs);
         }
         if (!(state instanceof Gone)) advance();
     }
@@ -178,7 +180,7 @@ final class Consignment {
     }
 
     private void repeat(ConsignmentEvent.Repeat present, Moment now) {
-        if (!(state instanceof Taken) && item.madeMs() < now.runOutBeforeMs) {
+        if (!(state instanceof Taken) && madeMs < now.runOutBeforeMs) {
             end(End.RUN_OUT);
             return;
         }

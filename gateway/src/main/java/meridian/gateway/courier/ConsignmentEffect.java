@@ -40,8 +40,6 @@ sealed interface ConsignmentEffect {
         /// The same of one that an earlier life has left, so a restart ceremony may have voided its transfer.
         LOST,
         /// Only this file ends, and another of the same message may take its place.
-        DAMAGED,
-        /// Its files stay.
-        SUPERSEDED
+        DAMAGED
     }
 }

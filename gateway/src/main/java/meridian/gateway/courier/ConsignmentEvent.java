@@ -46,6 +46,6 @@ sealed interface ConsignmentEvent {
 
     record Found(TransferCheck.Finding finding) implements ConsignmentEvent {}
 
-    /// A newer file of the same message has turned up.
-    record Superseded() implements ConsignmentEvent {}
+    /// Another file of the same message has turned up. The newest says how long it lives.
+    record Twinned(long madeMs) implements ConsignmentEvent {}
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import meridian.gateway.letter.Note;
 import meridian.gateway.letter.Reach;
 import meridian.gateway.letter.Room;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.shard.Deadline;
 import meridian.gateway.shard.Shard;
 import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
@@ -66,6 +68,9 @@ final class Depot implements Shard.Worker<DepotEvent> {
     private final SequencedSet<Name> taken = new LinkedHashSet<>();
     private final ArrayDeque<Due> due = new ArrayDeque<>();
 
+    /// Each is cancelled once its caller is told, so that it keeps no request in memory.
+    private final IdentityHashMap<CourierCaller, Deadline<DepotEvent>> patience = new IdentityHashMap<>();
+
     /// The marks of this turn, which go in one submission.
     private final List<Map.Entry<UUID, Consignment>> toMark = new ArrayList<>();
 
@@ -101,7 +106,10 @@ final class Depot implements Shard.Worker<DepotEvent> {
         switch (event) {
             case DepotEvent.Handed handed -> handed(handed);
             case DepotEvent.Listed(List<Spool.Item> items) -> items.forEach(this::takeUp);
-            case DepotEvent.ToConsignment(Consignment one, ConsignmentEvent its) -> step(one, its);
+            case DepotEvent.ToConsignment(Consignment one, ConsignmentEvent its) -> {
+                if (its instanceof ConsignmentEvent.Impatient(CourierCaller caller)) patience.remove(caller);
+                step(one, its);
+            }
             case DepotEvent.ToName(Name name, ConsignmentEvent its) -> {
                 Entry known = entries.get(name);
                 if (known != null) step(known.consignment, its);
@@ -133,22 +141,16 @@ final class Depot implements Shard.Worker<DepotEvent> {
         step(one, new ConsignmentEvent.Await(handed.caller()));
     }
 
-    /// The newest file of a message says how long it lives.
     private void takeUp(Spool.Item item) {
         if (item.side() == Spool.Side.FROM) return;
         Entry known = entries.get(Name.of(item));
         if (known == null && taken.contains(Name.of(item))) {
             spool.remove(item);
-        } else if (known == null || known.consignment.item().madeMs() < item.madeMs()) {
-            var newer = new Entry(item, null);
-            if (known != null) {
-                newer.twins.addAll(known.twins);
-                newer.twins.add(known.consignment.item());
-                step(known.consignment, new ConsignmentEvent.Superseded());
-            }
-            var _ = add(newer);
-        } else if (known.consignment.item().madeMs() > item.madeMs()) {
+        } else if (known == null) {
+            var _ = add(new Entry(item, null));
+        } else if (known.consignment.item().madeMs() != item.madeMs()) {
             known.twins.add(item);
+            step(known.consignment, new ConsignmentEvent.Twinned(item.madeMs()));
         }
     }
 
@@ -176,7 +178,7 @@ final class Depot implements Shard.Worker<DepotEvent> {
         if (why == End.TAKEN) taken.add(Name.of(item));
         if (taken.size() > TAKEN_KEPT) taken.removeFirst();
         if (why == End.DAMAGED) shard.send(new DepotEvent.Listed(List.copyOf(entry.twins)));
-        else if (why != End.SUPERSEDED) entry.twins.forEach(spool::remove);
+        else entry.twins.forEach(spool::remove);
     }
 
     @Override
@@ -194,7 +196,8 @@ final class Depot implements Shard.Worker<DepotEvent> {
         Spool.Item item = one.item();
         switch (effect) {
             case ConsignmentEffect.Later(long nanos, ConsignmentEvent event) -> {
-                var _ = shard.after(nanos, new DepotEvent.ToConsignment(one, event));
+                Deadline<DepotEvent> deadline = shard.after(nanos, new DepotEvent.ToConsignment(one, event));
+                if (event instanceof ConsignmentEvent.Impatient(CourierCaller caller)) patience.put(caller, deadline);
             }
             case ConsignmentEffect.Offer(Bytes letter, long nanos) -> stand(item.bank(), letter.array(), nanos);
             case ConsignmentEffect.Wake(long nanos) ->
@@ -218,8 +221,11 @@ final class Depot implements Shard.Worker<DepotEvent> {
                         .of(noticeIn(letter), item.bank())
                         .thenAccept(finding -> send(one, new ConsignmentEvent.Found(finding)));
             }
-            case ConsignmentEffect.Tell(CourierCaller caller, Standing standing) ->
+            case ConsignmentEffect.Tell(CourierCaller caller, Standing standing) -> {
+                Deadline<DepotEvent> deadline = patience.remove(caller);
+                if (deadline != null) deadline.cancel();
                 caller.then().accept(standing);
+            }
             case End why -> end(item, why);
         }
     }
@@ -228,7 +234,7 @@ final class Depot implements Shard.Worker<DepotEvent> {
         if (why == End.RUN_OUT) custody.setAside(item);
         if (why == End.LOST && gateway.lineage().restarts() > 0) custody.reportVoided(item);
         if (why == End.DAMAGED) spool.discard(item);
-        else if (why != End.SUPERSEDED) spool.remove(item);
+        else spool.remove(item);
         lanes.advance(item.bank());
     }
 

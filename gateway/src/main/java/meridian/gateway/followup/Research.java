@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -93,6 +94,15 @@ final class Research {
         }
     }
 
+    /// What one request makes a call throw must fail that request, and not end the bank's messages.
+    static <T> CompletableFuture<T> begun(Supplier<CompletableFuture<T>> call) {
+        try {
+            return call.get();
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
     private static <T> Event tried(Task<T> task) {
         try {
             Optional<T> result = task.dossier.tryRule(task.rule);
@@ -124,7 +134,7 @@ final class Research {
     private <T> void fetch(Wanted<T> wanted, List<Round> rounds) {
         Duration patience = Collections.max(
                 rounds.stream().map(round -> round.task.patience.get()).toList());
-        var _ = finder.fetch(wanted, rounds.getFirst().task.executor, patience)
+        var _ = begun(() -> finder.fetch(wanted, rounds.getFirst().task.executor, patience))
                 .whenComplete((fact, failure) -> shard.sendAll(rounds.stream()
                         .map(round -> new Fetched<>(round, wanted, fact, failure))
                         .toList()));

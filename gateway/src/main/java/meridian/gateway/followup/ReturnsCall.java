@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import meridian.client.core.Gateway;
 import meridian.gateway.courier.Courier;
 import meridian.gateway.followup.ReturnMachine.Event;
@@ -89,6 +90,7 @@ final class ReturnsCall {
     CompletableFuture<List<Settlement>> begin(Runnable ended) {
         release = ended;
         firsts.forEach(part -> send(part, new ReturnMachine.GoOn()));
+        firsts.clear();
         means.hub.after(caller.timeout(), this::answerNow);
         return answer;
     }
@@ -124,7 +126,7 @@ final class ReturnsCall {
                 part.dossier.forgetUnusedIds();
                 await(
                         part,
-                        means.finder.calls(caller.executor(), timeLeft()).certified(List.of(cancel)),
+                        () -> means.finder.calls(caller.executor(), timeLeft()).certified(List.of(cancel)),
                         _ -> new ReturnMachine.GoOn());
             }
             case ReturnMachine.Pause _ -> {
@@ -132,7 +134,7 @@ final class ReturnsCall {
                 means.hub.after(PAUSE, () -> take(part, new ReturnMachine.GoOn()));
             }
             case ReturnMachine.Settle(Instruction instruction, UUID original) ->
-                await(part, pay(part, instruction, original), ReturnMachine.Settled::new);
+                await(part, () -> pay(part, instruction, original), ReturnMachine.Settled::new);
             case ReturnMachine.Tell(Settlement paid, int receiver, UUID original) ->
                 means.courier.tell(
                         paid,
@@ -147,6 +149,8 @@ final class ReturnsCall {
                 if (--open > 0) return;
                 release.run();
                 answerNow();
+                // The timeout's task outlives the call.
+                parts.clear();
             }
         }
     }
@@ -167,8 +171,9 @@ final class ReturnsCall {
                 (result, failure) -> ended(part, result, failure, event)));
     }
 
-    private <T> void await(Part part, CompletableFuture<T> work, Function<T, Event> event) {
-        var _ = work.whenComplete((result, failure) -> means.hub.post(() -> ended(part, result, failure, event)));
+    private <T> void await(Part part, Supplier<CompletableFuture<T>> work, Function<T, Event> event) {
+        var _ = Research.begun(work)
+                .whenComplete((result, failure) -> means.hub.post(() -> ended(part, result, failure, event)));
     }
 
     private <T> void ended(Part part, @Nullable T result, @Nullable Throwable failure, Function<T, Event> event) {
@@ -192,9 +197,8 @@ final class ReturnsCall {
 
     private void answerNow() {
         if (answer.isDone()) return;
-        List<Settlement> all =
-                parts.stream().map(part -> part.machine.answerIn(part.state)).toList();
-        var _ = answer.completeAsync(() -> all, caller.executor());
+        answer.complete(
+                parts.stream().map(part -> part.machine.answerIn(part.state)).toList());
     }
 
     private Duration timeLeft() {

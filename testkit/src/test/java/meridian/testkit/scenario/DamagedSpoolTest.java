@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.UUID;
 import meridian.gateway.iso.Verdict;
+import meridian.gateway.letter.Reach;
 import meridian.gateway.store.Spool;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
@@ -40,6 +41,24 @@ class DamagedSpoolTest {
         assertEquals(List.of("camt.056"), banks.take(payee));
         banks.consortium.runFor(ofSeconds(5));
         assertEquals(0, spool.size());
+    }
+
+    /// The resend makes a file of its own, since the store has not yet listed the first.
+    @Test
+    void aResendInTheMomentOfAStartIsAnsweredThoughItsFirstFileIsNewer() {
+        payee.kill();
+        payer.setClockError(ofDays(1));
+        var _ = banks.recall(PAYEE);
+        payer.kill();
+        payer.setClockError(ofDays(0));
+        payer.start();
+
+        assertEquals(Reach.NOT_REACHED, banks.recall(PAYEE));
+        assertEquals(2, payer.spool().size());
+        banks.restart(payee);
+        assertEquals(List.of("camt.056"), banks.take(payee));
+        banks.consortium.runFor(ofSeconds(5));
+        assertEquals(0, payer.spool().size());
     }
 
     @Test
