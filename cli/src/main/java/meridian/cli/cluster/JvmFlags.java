@@ -77,15 +77,15 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
             "-XX:C1MaxInlineSize=10",
             "-XX:C1InlineStackLimit=2");
 
-    /// The optimising compiler keeps branches that have never been taken. Otherwise a process's first view change
-    /// or swap throws its hot methods away, just when banks are waiting. It costs about a tenth more CPU.
+    /// The optimising compiler keeps branches that have never been taken. Otherwise a node's first view change
+    /// or swap throws its hot methods away, just when banks are waiting. It costs a node about a tenth more CPU.
+    /// A gateway would pay more, and has little code that a swap touches: see `journal/flags-of-a-gateway.md`.
     private static final List<String> COMPILE_RARE_BRANCHES = List.of(
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0",
             // Guesses at types, and at the branches of a record's equals, have limits of their own.
             "-XX:-UseTypeSpeculation",
-            "-Djava.lang.invoke.MethodHandle.PROFILE_GWT=false",
-            "-Dmeridian.initializeClasses=true");
+            "-Djava.lang.invoke.MethodHandle.PROFILE_GWT=false");
 
     private static final List<String> COMMON = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -239,8 +239,11 @@ record JvmFlags(ProcessKind kind, long accounts, long neededMebibytes, Machine m
                 List.of(System.getProperty("meridian.collector", ZGC).split(" ")));
         flags.addAll(
                 List.of(flags.contains(ZGC) ? TOUCH_FIRST : TOUCH_WHILE_SERVING, "-Xms" + heap + "m", maxHeap(heap)));
-        if (kind != ProcessKind.WATCHER) flags.addAll(COMPILE_RARE_BRANCHES);
-        if (kind == ProcessKind.CORE || kind == ProcessKind.STANDBY) flags.add("-Dmeridian.practise=true");
+        if (kind != ProcessKind.WATCHER) flags.add("-Dmeridian.initializeClasses=true");
+        if (kind == ProcessKind.CORE || kind == ProcessKind.STANDBY) {
+            flags.addAll(COMPILE_RARE_BRANCHES);
+            flags.add("-Dmeridian.practise=true");
+        }
         // With HTTP, TLS and JSON it has twice the hot code of a program that uses the SDK.
         if (kind == ProcessKind.GATEWAY) flags.addAll(CHEAP_OPTIMISING);
         if (IS_LINUX && kind == ProcessKind.GATEWAY) flags.add(TRIM_REGULARLY);

@@ -575,7 +575,10 @@ paths:
       summary: Whether every bank's gateway in this process is serving
       security: []
       responses:
-        "200": { description: Each bank can pay through it. }
+        "200":
+          description: Each bank can pay through it.
+          headers:
+            meridian-warming: { description: It is a spare that has yet to warm up., schema: { type: string } }
         "503": { $ref: "#/components/responses/Error" }
   /health/{bank}:
     get:
