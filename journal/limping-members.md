@@ -40,6 +40,7 @@ after three. With one standby, and a seat that makes every holder limp, there we
 | First version | What showed | Now |
 |---|---|---|
 | A pause's gap counted like any other | Pauses of 5 s and restarts in turn cost a seat (`SwapTest`) | A gap of 2 s is a pause. For 10 s after it, lateness counts at a quarter of the pace |
+| The stated syncs always counted | They include the wait in the member's queues, so a pause of 2 s counted for 6 s more, and the same test failed again on another schedule | They are left out for twice the length of a long stall |
 | The lower quartile of the lag | A member that keeps crashing was never replaced | The median |
 | Lag counted only if the member had signed within 2 s | One whose execution was starved signed every 4 s, and stayed | Within three quarters of the patience |
 | A standby that was behind answered "2 s" | Every standby limped for 10 s after its start, and seats were badly spread (`SpreadTest`) | It does not answer, and its record begins anew after a pause |
@@ -68,3 +69,6 @@ With four seats, one stopped member leaves no vote to spare. It still gets its 6
 
 The medians of the first row are as 1.06 to 1. The kill and the swaps set that row in both columns, since a typical quarter second's p99 was 50. While two limped it was about 80 to 100.
 The earlier judge was not timed in this drill. The second swap waits for the rate of version 4, and version 5 allows f+1 at once.
+
+`CalmSeatsTest` with `-Dcalm.minutes=60` simulated an hour with seven members and three standbys, twice: with the noise of [noisy members](noisy-members.md) and with crowded members.
+No seat changed hands. No hour has run on real processes. Of nine cases of `LimpingTest` that were run on the earlier judge, eight failed.

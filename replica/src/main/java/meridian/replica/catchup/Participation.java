@@ -62,8 +62,9 @@ final class Participation {
         return stance.hasSlack(loop.nanoTime());
     }
 
-    /// Any thread.
+    /// Any thread. A heartbeat of no epoch only times a standby.
     void heard(Peer.Node peer, Heartbeat heartbeat) {
+        if (heartbeat.epoch() == 0) return;
         int seat = context.follower().epochs().current().seatOf(peer.name());
         fetcher.spare(peer, seat != Committee.NO_SEAT && (heartbeat.skips() & (1L << seat)) != 0);
         if (seat == Committee.NO_SEAT) return;

@@ -14,6 +14,10 @@ final class Gait {
     /// So long a gap is a pause or a restart, which shows in the lag alone.
     static final long PAUSE_NANOS = WINDOW.toNanos();
 
+    /// The syncs that a member states include the wait in its queues, which echoes a stall for twice its length.
+    /// After one this long they are left out meanwhile, so that it counts once.
+    private static final long LONG_STALL_NANOS = Duration.ofMillis(200).toNanos();
+
     /// A smaller difference is not worth an epoch.
     private static final long NOTICEABLE_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -30,6 +34,7 @@ final class Gait {
     private final RecentDelays roundTrips = new RecentDelays(WINDOW);
     private final RecentDelays lags = new RecentDelays(WINDOW);
     private @Nullable Long beatNanos;
+    private @Nullable Long stallEchoEndNanos;
     private long latenessNanos;
     private long usualLatenessNanos;
 
@@ -48,9 +53,11 @@ final class Gait {
     void beat(long arrivedNanos, long syncNanos) {
         long lateNanos = beatNanos == null ? 0 : arrivedNanos - beatNanos - intervalNanos;
         beatNanos = arrivedNanos;
+        if (lateNanos >= LONG_STALL_NANOS) stallEchoEndNanos = arrivedNanos + 2 * Math.min(lateNanos, PAUSE_NANOS);
+        long diskNanos = stallEchoEndNanos != null && arrivedNanos - stallEchoEndNanos < 0 ? 0 : syncNanos;
         if (lateNanos < 0 || lateNanos >= PAUSE_NANOS) lateNanos = 0;
         do {
-            beats.add(lateNanos + syncNanos, arrivedNanos);
+            beats.add(lateNanos + diskNanos, arrivedNanos);
             lateNanos -= intervalNanos;
         } while (lateNanos > 0);
     }

@@ -18,7 +18,7 @@ import meridian.replica.timing.Timing;
 import org.jspecify.annotations.Nullable;
 
 /// Finds out how late each standby would be in a seat. At every tick a member sends it a heartbeat of no epoch, and the
-/// standby echoes that with the time that its syncs take. Ordering ignores both, and so does all of release 5.0.0.
+/// standby echoes that with the time that its syncs take. Ordering ignores both. Release 5.0.0 does not answer.
 final class Tryouts {
     /// A standby's answers are fewer than a member's heartbeats, so they are kept for longer.
     private static final Duration WINDOW = Duration.ofSeconds(10);

@@ -138,6 +138,18 @@ class LimpingTest {
     }
 
     @Test
+    void andOneThatStallsForAlmostTwoSecondsNowAndThen() {
+        Consortium consortium = warm(4, 1);
+        SimNode member = consortium.members().get(2);
+        for (int stall = 0; stall < 4; stall++) {
+            member.pause();
+            consortium.runFor(ofMillis(1900));
+            member.resume();
+            assertNoSwapFor(ofSeconds(6), consortium);
+        }
+    }
+
+    @Test
     void andOneThatIsSlowWhileItWarmsUpAfterARestart() {
         Consortium consortium = warm(4, 1);
         SimNode member = consortium.members().get(2);
