@@ -66,10 +66,12 @@ public final class Content {
     record Hashes(Hash written, List<Hash> inEras, boolean isReshaped) {
         Variants variants(String version) {
             if (inEras.isEmpty() && !isReshaped) return Variants.NONE;
-            List<Hash> others = inEras.stream()
-                    .filter(each -> !each.equals(written))
-                    .distinct()
-                    .toList();
+            List<Hash> others = inEras.isEmpty()
+                    ? inEras
+                    : inEras.stream()
+                            .filter(each -> !each.equals(written))
+                            .distinct()
+                            .toList();
             return new Variants(others, isReshaped ? Versions.numberOf(version) : 0, false, List.of(), null);
         }
 

@@ -6,9 +6,13 @@ import com.ctc.wstx.stax.WstxInputFactory;
 import com.ctc.wstx.util.SymbolTable;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.xml.stream.Location;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -39,6 +43,13 @@ public final class Pacs008 {
             CdOrPrtry Ref FIToFIPmtStsRpt OrgnlGrpInfAndSts OrgnlGrpInf OrgnlMsgId OrgnlMsgNmId GrpSts TxInfAndSts StsId
             OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR TxSts StsRsnInf Rsn AcctSvcrRef OrgnlTxRef
             """;
+
+    /// By their namespaces.
+    private static final Map<String, String> USUAL_TYPES = IntStream.rangeClosed(1, 20)
+            .boxed()
+            .flatMap(version -> Stream.of(NAME, SystemVerdict.TYPE)
+                    .map(name -> name + (version < 10 ? ".001.0" : ".001.") + version))
+            .collect(Collectors.toUnmodifiableMap(STANDARD_NAMESPACE::concat, type -> type));
 
     private static final XMLInputFactory PARSERS = parsers();
 
@@ -141,6 +152,8 @@ public final class Pacs008 {
 
     static String typeIn(@Nullable String namespace) {
         if (namespace == null) return NAME;
+        String usual = USUAL_TYPES.get(namespace);
+        if (usual != null) return usual;
         Matcher type = MESSAGE_TYPE.matcher(namespace);
         boolean isMessage = type.find(namespace.startsWith(STANDARD_NAMESPACE) ? STANDARD_NAMESPACE.length() : 0)
                 && !type.group().startsWith("head.")

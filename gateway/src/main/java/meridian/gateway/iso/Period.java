@@ -22,6 +22,9 @@ import meridian.protocol.operation.Operation;
 public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFromItsDate) {
     private static final String EARLIEST_OFFSET = "+14:00";
     private static final Pattern OFFSET = Pattern.compile("(Z|[+-](0[0-9]|1[0-4]):[0-5][0-9])$");
+    /// So far from a text's end an offset may begin, with a line's end after it.
+    private static final int OFFSET_WITHIN = 8;
+
     private static final Pattern BEYOND_NANOS = Pattern.compile("(?<=\\.[0-9]{9})[0-9]+");
     private static final Pattern END_OF_DAY = Pattern.compile("T24:00:00(\\.0+)?(?=[Z+-]|$)");
     private static final Period ANY = new Period(Long.MIN_VALUE, Operation.NO_DEADLINE, Long.MAX_VALUE);
@@ -85,14 +88,15 @@ public record Period(long fromMs, long untilMs, long unclearFromMs, boolean isFr
     /// UTC's.
     private static long beginningOf(String date, String created) {
         ZoneOffset offset = offsetIn(date).or(() -> offsetIn(created)).orElse(ZoneOffset.UTC);
-        return LocalDate.parse(MessageReader.dayOf(date))
-                .atStartOfDay()
-                .toInstant(offset)
-                .toEpochMilli();
+        String day = MessageReader.dayOf(date);
+        LocalDateTime midnight = UsualTime.in(day + "T00:00:00") instanceof LocalDateTime usual
+                ? usual
+                : LocalDate.parse(day).atStartOfDay();
+        return midnight.toInstant(offset).toEpochMilli();
     }
 
     private static Optional<ZoneOffset> offsetIn(String text) {
-        Matcher offset = OFFSET.matcher(text);
+        Matcher offset = OFFSET.matcher(text).region(Math.max(0, text.length() - OFFSET_WITHIN), text.length());
         return offset.find() ? Optional.of(ZoneOffset.of(offset.group())) : Optional.empty();
     }
 

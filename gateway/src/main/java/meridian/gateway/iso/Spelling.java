@@ -45,21 +45,26 @@ record Spelling(String firm, String rest) {
 
     /// A date loses its zone. A time is kept to the millisecond, since many libraries keep no more.
     static @Nullable Spelling ofTime(String text) {
+        Temporal usual = UsualTime.in(text);
+        if (usual != null) return of(usual, true);
         Matcher date = DATE.matcher(text);
         if (date.matches()) return new Spelling(date.group(1), "");
         Matcher time = TIME.matcher(text);
         if (!time.matches()) return null;
         boolean hasDay = time.group(1) != null;
         try {
-            Temporal read = Period.parse(hasDay ? text : ANY_DAY + text);
-            LocalDateTime even = (read instanceof OffsetDateTime zoned
-                            ? zoned.withOffsetSameInstant(ZoneOffset.UTC).toLocalDateTime()
-                            : LocalDateTime.from(read))
-                    .truncatedTo(ChronoUnit.MILLIS);
-            return new Spelling("", (hasDay ? even : even.toLocalTime()) + (read instanceof OffsetDateTime ? "Z" : ""));
+            return of(Period.parse(hasDay ? text : ANY_DAY + text), hasDay);
         } catch (DateTimeException _) {
             return new Spelling("", text);
         }
+    }
+
+    private static Spelling of(Temporal time, boolean hasDay) {
+        LocalDateTime even = (time instanceof OffsetDateTime zoned
+                        ? zoned.withOffsetSameInstant(ZoneOffset.UTC).toLocalDateTime()
+                        : LocalDateTime.from(time))
+                .truncatedTo(ChronoUnit.MILLIS);
+        return new Spelling("", (hasDay ? even : even.toLocalTime()) + (time instanceof OffsetDateTime ? "Z" : ""));
     }
 
     private static @Nullable Spelling ofBoolean(String text) {

@@ -5,7 +5,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import meridian.gateway.iso.Seal;
 import meridian.gateway.json.Invalid;
 import meridian.protocol.crypto.Hash;
@@ -37,7 +36,7 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
     public record Ref(long high, long low, Bytes rest) implements Writable, Comparable<Ref> {
         /// These tell it from a bank's own reference in the same element, which has room for 35 characters.
         private static final String PREFIX = "MRD";
-        private static final Pattern LONG_TEXT = Pattern.compile("m[0-9A-Za-z]{34}");
+        private static final int LONG_TEXT_LENGTH = 35;
         private static final String DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
         private static final long BASE = 62;
         private static final long FIVE_DIGITS = BASE * BASE * BASE * BASE * BASE;
@@ -65,7 +64,11 @@ public record Ticket(int payer, UUID id, Ref ref, long deadlineMs, Reference sea
         }
 
         public static boolean mayBe(String text) {
-            return text.startsWith(PREFIX) || LONG_TEXT.matcher(text).matches();
+            if (text.length() != LONG_TEXT_LENGTH || text.charAt(0) != 'm') return text.startsWith(PREFIX);
+            for (int i = 1; i < LONG_TEXT_LENGTH; i++) {
+                if (text.charAt(i) > 'z' || !Character.isLetterOrDigit(text.charAt(i))) return false;
+            }
+            return true;
         }
 
         public boolean isLong() {

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class OwedOutcomes {
     private static final int MOST_HELD = 50_000;
 
-    /// No more are read again while so many of that kind wait, so that a new outcome is never behind a long history.
+    /// No more are read again while so many of that kind wait, so that a new outcome is never behind a long
+    /// history.
     private static final int MOST_RETOLD = 1_000;
 
     private static final int MOST_GAPS = 4096;
