@@ -20,6 +20,8 @@ import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.roster.Roster;
+import meridian.protocol.roster.Bank;
+import java.util.Objects;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -100,15 +102,25 @@ public final class Directory {
     }
 
     Directory under(Roster newer) {
-        List<Known> known = banksIn(newer);
-        if (known.equals(banks)) return this;
+        if (hasBanksOf(newer)) return this;
         try {
             rows.check(NAME, changes, newer, _ -> {});
             changes.check(CHANGES, DirectoryRows.NONE, newer, _ -> {});
         } catch (MalformedException e) {
             LOG.log(Level.ERROR, e.getMessage() + ", so it names no bank until the row is put right");
         }
-        return new Directory(rows, changes, known);
+        return new Directory(rows, changes, newer);
+    }
+
+    /// Each request asks this.
+    private boolean hasBanksOf(Roster roster) {
+        if (roster.banks().size() != banks.size()) return false;
+        for (int index = 0; index < banks.size(); index++) {
+            Known known = banks.get(index);
+            Bank bank = roster.bank(index);
+            if (!known.name().equals(bank.name()) || !Objects.equals(known.bic(), bank.bic())) return false;
+        }
+        return true;
     }
 
     /// Whether it has a `bic` or `member` row.

@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
@@ -31,8 +32,10 @@ final class MeaningCheck {
     /// They are left out unless all fit.
     static Seal.Names addedTo(Seal.Names names, List<Meaning> meanings, Seal seal) {
         if (names.all().size() + meanings.size() > SealNames.MOST) return names;
-        Stream<Long> checks = meanings.stream().map(each -> checkOf(each, seal.reference(), seal.checkKey()));
-        return new Seal.Names(Stream.concat(names.all().stream(), checks).toList(), names.isAliasFirst());
+        var all = new ArrayList<Long>(names.all().size() + meanings.size());
+        all.addAll(names.all());
+        for (Meaning each : meanings) all.add(checkOf(each, seal.reference(), seal.checkKey()));
+        return new Seal.Names(all, names.isAliasFirst());
     }
 
     /// @param key see [Seal#checkKey]

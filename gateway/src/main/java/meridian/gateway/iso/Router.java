@@ -2,6 +2,7 @@ package meridian.gateway.iso;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Collections;
 import java.util.Set;
 import meridian.gateway.iso.Agent.Member;
 import meridian.protocol.operation.AccountId;
@@ -53,14 +54,15 @@ public record Router(Directory directory, String currency) {
     Routed route(Route route, int payerBank, Router forDebtor, @Nullable ByBank byBank) {
         int payeeBank = bankOf(route.payeeAgent());
         Found debtor = forDebtor.find(route.debtor(), route.payerAgent(), payerBank);
-        Found creditor = find(route.creditor(), route.payeeAgent(), payeeBank);
+        boolean isLeftToPayee = byBank != null && payeeBank != byBank.bank();
+        Found creditor = isLeftToPayee ? Found.NOTHING : find(route.creditor(), route.payeeAgent(), payeeBank);
         Found from = debtor.at(payerBank);
         Found to = creditor.at(payeeBank);
         if (byBank != null) {
             // It never stands in for an account that is known to be another bank's.
             var otherwise = new Found(byBank.defaultAccount(), true, false);
             if (payerBank == byBank.bank() && debtor.equals(Found.NOTHING)) from = otherwise;
-            if (payeeBank != byBank.bank()) to = new Found(null, true, false);
+            if (isLeftToPayee) to = new Found(null, true, false);
             else if (creditor.equals(Found.NOTHING)) to = otherwise;
         }
         Obstacle obstacle = null;
@@ -160,19 +162,21 @@ public record Router(Directory directory, String currency) {
     /// a BIC if it has a member id, which is the finer.
     private List<String> agentCells(Agent agent, int bank, boolean isOwn) {
         AgentTable table = directory.agents();
-        List<Member> members =
-                agent.members().stream().filter(each -> !table.isName(each)).toList();
-        List<Member> telling = members.stream()
-                .filter(each -> !agent.addsNothingBy(each))
-                .filter(each -> !table.isOnlyMemberId(bank, each.id()) || !isClearWithNoSystem(each, bank, isOwn))
-                .toList();
+        var members = new ArrayList<Member>(2);
+        var telling = new ArrayList<Member>(2);
+        for (Member each : agent.members()) {
+            if (table.isName(each)) continue;
+            members.add(each);
+            if (agent.addsNothingBy(each)) continue;
+            if (!table.isOnlyMemberId(bank, each.id()) || !isClearWithNoSystem(each, bank, isOwn)) telling.add(each);
+        }
         var cells = new ArrayList<String>();
         for (Member member : members) {
-            if (member.id().equals(Qualifier.ANY) || !telling.stream().allMatch(member::equals)) continue;
+            if (member.id().equals(Qualifier.ANY) || Collections.frequency(telling, member) < telling.size()) continue;
             if (!member.system().isEmpty()) cells.add(DirectoryRows.agentCell(member.system(), member.id()));
             if (isClearWithNoSystem(member, bank, isOwn)) cells.add(DirectoryRows.agentCell("", member.id()));
         }
-        if (telling.isEmpty() && Identifiers.isBic(agent.bic())) cells.add(DirectoryRows.agentCell("", agent.bic()));
+        if (telling.isEmpty() && !agent.bic().isEmpty() && Identifiers.isBic(agent.bic())) cells.add(DirectoryRows.agentCell("", agent.bic()));
         if (!isOwn) return cells;
         if (telling.isEmpty() && (agent.bic().isEmpty() || table.isOnlyBic(bank, agent.bic()))) cells.add("");
         cells.add(Qualifier.ANY);

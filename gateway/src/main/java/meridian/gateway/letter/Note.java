@@ -34,6 +34,9 @@ public sealed interface Note extends Writable {
     /// @param hasLongRef is written only if it is true, which takes version 4 of the rules
     record Offer(UUID id, int keyId, Bytes salt, long deadlineMs, Bytes voucher, Bytes xml, boolean hasLongRef)
             implements Note {
+        /// With its tag and a long ref.
+        private static final int BYTES_AROUND_XML = 34 + Seal.SALT_BYTES + Ticket.VOUCHER_BYTES;
+
         static Offer read(Reader in) {
             UUID id = Ticket.readId(in);
             int keyId = in.u16() << Short.SIZE | in.u16();
@@ -191,8 +194,8 @@ public sealed interface Note extends Writable {
     }
 
     static byte[] encode(Note note) {
-        var out = new Writer();
+        var out = note instanceof Offer offer ? new Writer(Offer.BYTES_AROUND_XML + offer.xml.size()) : new Writer();
         VARIANTS.write(out, note);
-        return out.toBytes();
+        return out.finish();
     }
 }

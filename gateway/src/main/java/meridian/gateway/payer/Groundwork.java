@@ -2,6 +2,7 @@ package meridian.gateway.payer;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -134,11 +135,11 @@ final class Groundwork {
     }
 
     private List<Agent> claimedAgents() {
-        return request.instructions.stream()
-                .map(Instruction::identity)
-                .filter(request.decider(Set.of())::restsOnClaim)
-                .map(Identity::debtorAgent)
-                .distinct()
-                .toList();
+        Decider decider = request.decider(Set.of());
+        var claimed = new LinkedHashSet<Agent>();
+        for (Instruction each : request.instructions) {
+            if (decider.restsOnClaim(each.identity())) claimed.add(each.identity().debtorAgent());
+        }
+        return List.copyOf(claimed);
     }
 }

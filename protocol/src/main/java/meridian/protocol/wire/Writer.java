@@ -17,6 +17,8 @@ public final class Writer {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int SHORT_TEXT = 40;
+
     private byte[] buffer;
     private int size;
 
@@ -83,7 +85,20 @@ public final class Writer {
     }
 
     public Writer text(String text) {
-        return bytes(text.getBytes(UTF_8));
+        return text.length() <= SHORT_TEXT && isAddedAsAscii(text) ? this : bytes(text.getBytes(UTF_8));
+    }
+
+    /// A payment's names hash over a hundred short texts, and this copies none of them. Otherwise it adds nothing.
+    private boolean isAddedAsAscii(String text) {
+        int start = size;
+        int at = u32(text.length()).take(text.length());
+        int all = 0;
+        for (int i = 0; i < text.length(); i++) {
+            all |= text.charAt(i);
+            buffer[at + i] = (byte) text.charAt(i);
+        }
+        if (all > Byte.MAX_VALUE) size = start;
+        return all <= Byte.MAX_VALUE;
     }
 
     public Writer put(Writable value) {
@@ -117,6 +132,11 @@ public final class Writer {
 
     public byte[] toBytes() {
         return Arrays.copyOf(buffer, size());
+    }
+
+    /// The same, with no copy if it has just the expected size. Nothing may be written afterwards.
+    public byte[] finish() {
+        return size == buffer.length ? buffer : toBytes();
     }
 
     /// What has been written so far, without a copy.
