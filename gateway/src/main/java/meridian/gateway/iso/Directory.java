@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -19,9 +20,8 @@ import meridian.protocol.agent.AgentEntry;
 import meridian.protocol.agent.AgentKey;
 import meridian.protocol.agent.AgentRegister;
 import meridian.protocol.operation.AccountId;
-import meridian.protocol.roster.Roster;
 import meridian.protocol.roster.Bank;
-import java.util.Objects;
+import meridian.protocol.roster.Roster;
 import meridian.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 

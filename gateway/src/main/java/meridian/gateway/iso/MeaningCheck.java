@@ -1,9 +1,8 @@
 package meridian.gateway.iso;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.stream.Stream;
+import java.util.List;
 import meridian.protocol.crypto.Sha256;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.operation.SealNames;

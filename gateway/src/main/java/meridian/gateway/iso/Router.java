@@ -1,8 +1,8 @@
 package meridian.gateway.iso;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import meridian.gateway.iso.Agent.Member;
 import meridian.protocol.operation.AccountId;
@@ -176,7 +176,8 @@ public record Router(Directory directory, String currency) {
             if (!member.system().isEmpty()) cells.add(DirectoryRows.agentCell(member.system(), member.id()));
             if (isClearWithNoSystem(member, bank, isOwn)) cells.add(DirectoryRows.agentCell("", member.id()));
         }
-        if (telling.isEmpty() && !agent.bic().isEmpty() && Identifiers.isBic(agent.bic())) cells.add(DirectoryRows.agentCell("", agent.bic()));
+        if (telling.isEmpty() && !agent.bic().isEmpty() && Identifiers.isBic(agent.bic()))
+            cells.add(DirectoryRows.agentCell("", agent.bic()));
         if (!isOwn) return cells;
         if (telling.isEmpty() && (agent.bic().isEmpty() || table.isOnlyBic(bank, agent.bic()))) cells.add("");
         cells.add(Qualifier.ANY);

@@ -38,7 +38,7 @@ public final class BankPayer {
     /// How much longer a pacs.009 waits for a payee that is reading its feed, unless it has a deadline of its own.
     private static final Duration READING = Duration.ofMinutes(5);
 
-    /// The least time for finding the bank's secret, since an offer goes on after its call.
+    /// For the [Groundwork] of an offer, which goes on after its call.
     private static final Duration LEAST_GROUNDWORK = Duration.ofSeconds(10);
 
     /// What a bank's payers share.
@@ -132,6 +132,9 @@ public final class BankPayer {
         private final long endNanos;
         private volatile boolean isOnItsWay;
 
+        /// Null unless the groundwork may outlive the call.
+        private volatile @Nullable Runnable release;
+
         Dispatch(
                 PayWay way,
                 List<Instruction> instructions,
@@ -152,19 +155,30 @@ public final class BankPayer {
         }
 
         PayCall begin() {
-            boolean outlivesCall = way instanceof PayWay.ByOffer;
-            Duration time =
-                    outlivesCall && caller.timeout.compareTo(LEAST_GROUNDWORK) < 0 ? LEAST_GROUNDWORK : caller.timeout;
-            var ledger = new LedgerCalls(request.gateway(), clock::nanoTime, caller.executor, time);
-            new Groundwork(
-                            request,
-                            ledger,
-                            caller.executor,
-                            this::handOut,
-                            failure -> answerAll(id -> LedgerCalls.unavailable(id, failure)))
-                    .begin();
-            if (outlivesCall && !isOnItsWay && !call.settled.isDone()) awaitGroundwork();
+            new Groundwork(request, this::callsForGroundwork, caller.executor, this::handOut, this::giveUp).begin();
+            if (release != null && !isOnItsWay) awaitGroundwork();
             return call;
+        }
+
+        /// Groundwork goes on after a short call, so that its offers are still made, if the allowance has room for
+        /// that.
+        private LedgerCalls callsForGroundwork() {
+            if (way instanceof PayWay.ByOffer offered && caller.timeout.compareTo(LEAST_GROUNDWORK) < 0) {
+                List<byte[]> kept = texts.stream().map(PaymentPlan.Text::xml).toList();
+                release = offered.parts().allowance().tryHold(kept).orElse(null);
+            }
+            Duration time = release == null ? caller.timeout : LEAST_GROUNDWORK;
+            return new LedgerCalls(request.gateway(), clock::nanoTime, caller.executor, time);
+        }
+
+        private void endGroundwork() {
+            Runnable held = release;
+            if (held != null) held.run();
+        }
+
+        private void giveUp(Throwable failure) {
+            endGroundwork();
+            answerAll(id -> LedgerCalls.unavailable(id, failure));
         }
 
         private void awaitGroundwork() {
@@ -196,6 +210,7 @@ public final class BankPayer {
         }
 
         private void handOut(Decider decider) {
+            endGroundwork();
             var terms = new PayTerms(way, request.gateway(), decider, means.keys, finals, caller.await, endNanos);
             var parts = new CallPart[shards.size()];
             int home = -1;

@@ -1,18 +1,18 @@
 package meridian.gateway.payer;
 
 import java.time.ZoneId;
-import java.util.List;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import meridian.client.UnavailableException;
 import meridian.client.core.Gateway;
 import meridian.gateway.iso.Agent;
 import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decider.Rejecting;
-import meridian.gateway.iso.Identity;
 import meridian.gateway.iso.Instruction;
 import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Payers;
@@ -53,21 +53,24 @@ final class Groundwork {
     }
 
     private final Request request;
-    private final LedgerCalls ledger;
+    private final Supplier<LedgerCalls> calls;
     private final Executor executor;
     private final Consumer<Decider> then;
     private final Consumer<Throwable> otherwise;
     private Set<Agent> won = Set.of();
+    private @Nullable LedgerCalls ledger;
 
     /// One of the two is called, on the caller's thread or on the executor.
+    ///
+    /// @param calls is asked once, before the first trip
     Groundwork(
             Request request,
-            LedgerCalls ledger,
+            Supplier<LedgerCalls> calls,
             Executor executor,
             Consumer<Decider> then,
             Consumer<Throwable> otherwise) {
         this.request = request;
-        this.ledger = ledger;
+        this.calls = calls;
         this.executor = executor;
         this.then = then;
         this.otherwise = otherwise;
@@ -105,24 +108,29 @@ final class Groundwork {
     private @Nullable CompletableFuture<?> tripFor(Step step) {
         Gateway gateway = request.gateway;
         return switch (step) {
-            case RULES -> gateway.agents().fourth() == null ? ledger.refresh() : null;
+            case RULES -> gateway.agents().fourth() == null ? ledger().refresh() : null;
             case REGISTER -> {
                 if (gateway.agents().fourth() == null)
                     throw new UnavailableException("the gateway has no proof of version 4 of the rules");
-                yield isStale() ? ledger.refresh() : null;
+                yield isStale() ? ledger().refresh() : null;
             }
             case SECRET ->
                 request.keys.deposit().isAgreed(gateway.post())
                         ? null
-                        : request.keys.deposit().agree(gateway.post(), ledger, request.mayDeposit);
+                        : request.keys.deposit().agree(gateway.post(), ledger(), request.mayDeposit);
             case AGENTS -> {
                 List<Agent> claimed = claimedAgents();
                 yield claimed.isEmpty()
                         ? null
-                        : WonAgents.among(claimed, ledger).thenAccept(found -> won = found);
+                        : WonAgents.among(claimed, ledger()).thenAccept(found -> won = found);
             }
             case DONE -> null;
         };
+    }
+
+    private LedgerCalls ledger() {
+        if (ledger == null) ledger = calls.get();
+        return ledger;
     }
 
     private boolean isStale() {
@@ -138,7 +146,8 @@ final class Groundwork {
         Decider decider = request.decider(Set.of());
         var claimed = new LinkedHashSet<Agent>();
         for (Instruction each : request.instructions) {
-            if (decider.restsOnClaim(each.identity())) claimed.add(each.identity().debtorAgent());
+            if (decider.restsOnClaim(each.identity()))
+                claimed.add(each.identity().debtorAgent());
         }
         return List.copyOf(claimed);
     }

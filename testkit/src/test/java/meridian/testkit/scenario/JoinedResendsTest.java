@@ -7,12 +7,14 @@ import static meridian.testkit.scenario.Correspondents.offerOf;
 import static meridian.testkit.simulation.OfferTraffic.PAYEE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
 import meridian.gateway.iso.Pacs002;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
+import meridian.protocol.flow.Budget;
 import meridian.protocol.message.ClientMessage;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +63,23 @@ class JoinedResendsTest {
 
         banks.consortium.await("its answer", () -> !answers.isEmpty());
         assertEquals("AC04", answers.getFirst().verdict().code());
+    }
+
+    /// No payment is under way yet, since the bank's first offer waits for the deposit of its secret.
+    @Test
+    void resendsThatOutliveTheirCallsCountUntilTheyHaveJoined() {
+        banks.consortium.runFor(ofSeconds(2));
+        Budget memory = banks.payer.core().budgets().queues();
+        var slow = banks.consortium.network().hold(each -> each.carries(ClientMessage.Submit.class));
+        int resends = 10;
+        for (int i = 0; i < resends; i++) banks.systems.send(banks.payer, offerOf(1), xml, ofMillis(1), answers::add);
+        banks.consortium.await("every answer", () -> answers.size() == resends);
+        assertTrue(memory.heldBytes() > (long) resends * xml.length(), "they are not counted");
+
+        slow.end();
+        banks.systems.judge(banks.payee, banks.offered(1, xml), "");
+        banks.consortium.runFor(ofSeconds(2));
+        assertEquals(0, memory.heldBytes());
     }
 
     @Test
