@@ -16,6 +16,7 @@ import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.message.ClientMessage;
+import meridian.testkit.simulation.SimGateway;
 import org.junit.jupiter.api.Test;
 
 /// A resend joins the payment that is under way, and hears its end.
@@ -84,16 +85,19 @@ class JoinedResendsTest {
 
     @Test
     void ofTwoInABulkWithOneUetrOnlyTheFirstIsOffered() {
-        String second =
-                xml.replaceAll("(?s).*</GrpHdr>|</FIToFICstmrCdtTrf>", "").replace("<Id>22<", "<Id>23<");
-        String bulk = xml.replace("<NbOfTxs>1", "<NbOfTxs>2")
-                .replace("</FIToFICstmrCdtTrf>", second + "</FIToFICstmrCdtTrf>");
+        SimGateway other = banks.consortium.bank(3).gateway();
+        assertEquals(List.of(), banks.take(other));
+        String second = banks.systems.pacs008(offerOf(1), 3, 1).replaceAll("(?s).*</GrpHdr>", "");
+        String bulk = banks.systems
+                .pacs008(offerOf(1), PAYEE, 1)
+                .replace("<NbOfTxs>1", "<NbOfTxs>2")
+                .replace("</FIToFICstmrCdtTrf>", second);
         Ticket ticket = banks.offered(1, bulk);
+        assertEquals(List.of(), banks.take(other));
         banks.systems.judge(banks.payee, ticket, "");
-        banks.consortium.runFor(ofSeconds(1));
 
-        assertEquals(List.of("ACSC 1"), banks.take(banks.payee));
-        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(1), xml));
+        assertEquals(Verdict.PAID, banks.send(banks.payer, offerOf(1), bulk));
+        assertEquals(List.of(), banks.take(other));
     }
 
     private void resend() {
