@@ -83,3 +83,20 @@ The ledger holds these hashes for ever. The old and the new code gave the same h
 
 I expected the times to matter more than they did. A payee could also skip the meanings of an offer, which only its payer uses. That was not tried: by the profile it would save under 10 µs,
 and it needs a second way through the reader.
+
+## In a running gateway
+
+Five banks each had a gateway process, and the largest sent and received 1,200 single payments a second, with no TLS. `bench --via messages --rate 2000 --dominant-bank 0.6` ran for 45 s after 50 s of warming.
+Allocation is from 20 s of the flight recorder's samples. Each row is one run, on 32 cores with a load of 70 to 170, so CPU times are far above a quiet machine's. Figures are for one payment sent and one received.
+
+| Build | KB | Of which the bank's own thread | CPU, ms | That thread's cores | Time-outs |
+|---|---|---|---|---|---|
+| Before the new engine | 463 | 154 | 1.91 | 0.52 | 0 |
+| With the payee's machine, the quicker `ref` and names, and the old payer | 296 | 34 | 1.60 | 0.16 | **17,759** |
+| With the new payer and store too, and the changes above but for the patterns | 179 | 24 | 1.38 | 0.12 | 0 |
+
+In the second run the load reached 170, the members changed views three times, and the largest bank's gateway refused calls as overloaded. It served only 850 a second, and its figures are for those. I take the machine for the
+cause, but did not show it.
+
+**The goals of 60 KB and 0.3 ms are not reached, and 15,000 a second was not tried.** The profile is now flat. Of the 179 KB, the two readings of XML and that of the verdict take 41, the answers to calls 13 and the pages 10.
+The rest is spread over names, routing, letters and HTTP. The bank's own thread takes under a tenth of the CPU, but cannot be shared out, so I guess that it is the next limit: it also checks the payees' signatures and seals every frame.
