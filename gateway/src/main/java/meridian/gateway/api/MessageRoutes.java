@@ -30,6 +30,7 @@ import meridian.gateway.iso.Translator;
 import meridian.gateway.json.Invalid;
 import meridian.gateway.letter.Reach;
 import meridian.gateway.letter.Ticket;
+import meridian.gateway.payer.BankPayer;
 import meridian.protocol.json.Json;
 import meridian.server.http.HttpError;
 import meridian.server.http.Response;
@@ -56,8 +57,7 @@ final class MessageRoutes {
     }
 
     private static CompletionStage<Response> send(Call call) {
-        // A verdict ends work that was let in, so refusing it would turn an overload into time-outs.
-        if (isOverloaded(call) && !Pacs008.beginsAsVerdict(call.request().body()))
+        if (call.request().isOverloaded() && isNewWork(call))
             throw new HttpError(
                     429, "overloaded", "earlier payments are more than can be served soon; this request did nothing");
         Posted posted =
@@ -77,15 +77,10 @@ final class MessageRoutes {
         };
     }
 
-    /// The probe is a call with no verdicts, which passes the same threads as a payment.
-    private static boolean isOverloaded(Call call) {
-        return call.request().isOverloaded()
-                || call.tenant()
-                        .lag()
-                        .refuses(() -> call.tenant()
-                                .exchange()
-                                .judge(List.of(), Duration.ZERO)
-                                .thenRunAsync(() -> {}, call.request().thread()));
+    /// A verdict ends work that was let in, so refusing it would turn an overload into time-outs.
+    private static boolean isNewWork(Call call) {
+        byte[] body = call.request().body();
+        return !call.tenant().openBodies().has(body) && !Pacs008.beginsAsVerdict(body);
     }
 
     private static <T> List<T> allIn(Posted posted, Function<Element, List<T>> reader) {
@@ -150,11 +145,12 @@ final class MessageRoutes {
         List<byte[]> cuttings = atMost(MAX_TRANSACTIONS, posted.cuttings());
         Exchange exchange = exchange(call);
         return IsoRoutes.pay(call, posted.document(), call.tenant()::translatorByBank, payments -> {
-            var settling =
-                    exchange.pay(payments, cuttings, IsoRoutes.callerOf(call)).settled();
-            Lag lag = call.tenant().lag();
-            lag.count(payments.size());
-            return settling.whenComplete((_, _) -> lag.count(-payments.size()));
+            BankPayer.Caller caller = IsoRoutes.callerOf(call);
+            BankPayer.Paying paying = exchange.pay(payments, cuttings, caller);
+            // The offers go on to the hub, which may be the thread that is behind.
+            call.request().takenAt(paying.taken().thenCompose(_ -> exchange.judge(List.of(), Duration.ZERO)));
+            call.tenant().openBodies().keep(call.request().body(), paying.settled(), caller.timeout());
+            return paying.settled();
         });
     }
 

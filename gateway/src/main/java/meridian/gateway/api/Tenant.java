@@ -47,7 +47,7 @@ public final class Tenant {
     private final DirectoryFile directory;
     private final IsoSettings iso;
     private final ExchangeHost exchange;
-    private final Lag lag = new Lag(System::nanoTime);
+    private final OpenBodies openBodies = new OpenBodies();
     private final Semaphore reports = new Semaphore(MAX_REPORTS);
     private final Semaphore holdSearches = new Semaphore(MAX_HOLD_SEARCHES);
 
@@ -150,8 +150,8 @@ public final class Tenant {
         return directory;
     }
 
-    Lag lag() {
-        return lag;
+    OpenBodies openBodies() {
+        return openBodies;
     }
 
     InboxProgress inboxProgress() {

@@ -121,8 +121,9 @@ public final class Offers {
         }
         if (bid.deadlineMs <= nowMs()) return Obstacle.TOO_LATE_TO_ASK;
         if (isSuspended(payee)) return Obstacle.PAYEE_BANK_SUSPENDED;
-        PayeeQueue queue = queues.computeIfAbsent(new Answerer(payee, bid.isForSystem), _ -> new PayeeQueue());
-        if (post.isBehind(payee) || queue.refuses(lifeMs, runningMs())) return Obstacle.TOO_MANY_OFFERS;
+        PayeeQueue queue =
+                queues.computeIfAbsent(new Answerer(payee, bid.isForSystem), _ -> new PayeeQueue(loop::nanoTime));
+        if (post.isBehind(payee) || queue.refuses()) return Obstacle.TOO_MANY_OFFERS;
         long endNanos = loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(lifeMs);
         var offer = new OpenOffer(bid, queue, new Queued(runningMs() + lifeMs / 2), endNanos, opened++);
         open.put(offer.ref(), offer);
@@ -136,13 +137,13 @@ public final class Offers {
     private void advance(PayeeQueue queue) {
         for (OpenOffer next = queue.first(); next != null; next = queue.first()) {
             boolean isLate = next.stage instanceof Queued(long lastMs) && runningMs() > lastMs;
-            if (!isLate && !queue.mayLeave(leftMs(next), runningMs())) return;
+            if (!isLate && !queue.mayLeave()) return;
             Letter letter = isLate ? null : post.ask(next.payee(), next.bid.letter);
             if (letter == null) {
                 queue.waitedInVain();
                 giveUp(next);
             } else {
-                queue.sent(next, runningMs());
+                queue.sent(next);
                 sent(next, letter);
             }
         }
@@ -178,7 +179,7 @@ public final class Offers {
         if (offer == null) {
             for (boolean isSystem : List.of(true, false)) {
                 PayeeQueue queue = queues.get(new Answerer(from.bank(), isSystem));
-                if (queue != null) queue.heardLate(verdict.word().ref(), runningMs());
+                if (queue != null) queue.heardLate();
             }
             return;
         }
@@ -186,7 +187,7 @@ public final class Offers {
         // An acceptance that has lapsed on its way would only use up the id.
         if (verdict.word().accepts() && verdict.word().payByMs() < Math.min(nowMs(), offer.deadlineMs)) return;
         if (offer.stage instanceof OnOffer standing) post.answered(standing.letter(), from);
-        offer.queue.answered(offer, runningMs());
+        offer.queue.answered(offer);
         close(offer, new PaymentEvent.Said(verdict, offer.deadlineMs));
         advance(offer.queue);
     }
@@ -251,7 +252,7 @@ public final class Offers {
     }
 
     private void giveUp(OpenOffer offer) {
-        offer.queue.ranOut(offer, runningMs());
+        offer.queue.ranOut(offer);
         Obstacle why = offer.stage instanceof Queued ? Obstacle.TOO_MANY_OFFERS : Obstacle.PAYEE_SILENT;
         close(offer, new PaymentEvent.NoVerdict(why));
     }

@@ -25,6 +25,9 @@ public final class Headroom {
     /// What had no room further on has far more than this to do.
     private static final long SHUT_NANOS = SECOND / 20;
 
+    /// Work that was late on its way to others comes back through the same queue about so many times.
+    private static final int LATER_STEPS = 6;
+
     private static final int WAITS_IN_THE_MEAN = 16;
 
     /// What a part may hold whatever the others do. So few cost less than the batch that they share.
@@ -38,6 +41,7 @@ public final class Headroom {
         private long cost;
         private long sinceNanos;
         private boolean isWaiting;
+        private long ownWaitNanos = -1;
         private boolean isAlone;
         private boolean hasEnded;
 
@@ -46,22 +50,36 @@ public final class Headroom {
         /// From the first call on it waits for this process, and no longer for its caller.
         public void waits(long wholeCost) {
             synchronized (lock) {
-                if (hasEnded) return;
+                if (hasEnded || isWithOthers()) return;
                 hold(wholeCost - cost);
                 cost = wholeCost;
                 if (isWaiting) return;
                 isWaiting = true;
-                isAlone = open <= bounds.least();
+                isAlone = open <= bounds.least() && unseenNanos == 0;
                 sinceNanos = clock.getAsLong();
                 waiting.add(this);
                 if (whole != null) whole.waiting.add(this);
             }
         }
 
+        /// From now on it waits for others, who may take long for reasons of their own. So it makes nothing late, and
+        /// counts only while other work is.
+        public void waitsForOthers() {
+            synchronized (lock) {
+                if (hasEnded || !isWaiting || isWithOthers()) return;
+                long now = clock.getAsLong();
+                ownWaitNanos = now - sinceNanos;
+                lateUntilNanos = ownWaitNanos > bounds.patienceNanos() ? now + LATER_STEPS * ownWaitNanos : now;
+                if (whole != null) whole.lateUntilNanos = lateUntilNanos;
+                stopWaiting();
+                leaveWithOthers(cost);
+            }
+        }
+
         /// Whether the whole still has room for it, now that other parts have come too.
         public boolean stillFits(long wholeCost) {
             synchronized (lock) {
-                return whole == null || whole.fits(open - cost, whole.open - cost, wholeCost, clock.getAsLong());
+                return whole == null || fitsTheWhole(whole, cost, wholeCost);
             }
         }
 
@@ -69,9 +87,10 @@ public final class Headroom {
             synchronized (lock) {
                 if (!end() || !isWaiting) return;
                 long now = clock.getAsLong();
-                learn(cost, now - sinceNanos, now);
-                if (isAlone) unloadedWaitNanos = now - sinceNanos;
-                if (whole != null) whole.learn(cost, now - sinceNanos, now);
+                long waitedNanos = isWithOthers() ? ownWaitNanos : now - sinceNanos;
+                learn(cost, waitedNanos, now);
+                if (isAlone) unloadedWaitNanos = waitedNanos;
+                if (whole != null) whole.learn(cost, waitedNanos, now);
             }
         }
 
@@ -95,9 +114,18 @@ public final class Headroom {
             if (hasEnded) return false;
             hasEnded = true;
             hold(-cost);
+            if (isWithOthers()) leaveWithOthers(-cost);
+            else stopWaiting();
+            return true;
+        }
+
+        private boolean isWithOthers() {
+            return ownWaitNanos >= 0;
+        }
+
+        private void stopWaiting() {
             waiting.remove(this);
             if (whole != null) whole.waiting.remove(this);
-            return true;
         }
     }
 
@@ -107,6 +135,10 @@ public final class Headroom {
     private final Object lock;
     private final SequencedSet<Permit> waiting = new LinkedHashSet<>();
     private long open;
+    /// Of what is open.
+    private long withOthers;
+
+    private long unseenNanos;
     private int parts;
     private int largeParts;
 
@@ -120,8 +152,9 @@ public final class Headroom {
     /// Where even a little work waits longer than the horizon, the room would shrink for ever.
     private long unloadedWaitNanos;
 
+    private long lateUntilNanos;
     private long lateForNanos;
-    private long openWhenLate;
+    private long waitWhenLateNanos;
     private long refusedNanos;
     private long shutUntilNanos;
 
@@ -135,7 +168,7 @@ public final class Headroom {
         this.clock = clock;
         this.whole = whole;
         lock = whole == null ? new Object() : whole.lock;
-        finishedNanos = shutUntilNanos = clock.getAsLong();
+        finishedNanos = lateUntilNanos = shutUntilNanos = clock.getAsLong();
         refusedNanos = finishedNanos - CALM_AFTER_NANOS;
     }
 
@@ -146,9 +179,17 @@ public final class Headroom {
 
     /// Decides about new work. A refusal keeps it behind, so ask only for work that is there.
     public boolean admits(long cost) {
+        return admits(cost, 0);
+    }
+
+    /// The same for work that has already waited in a queue which nobody counts, such as the kernel's. That queue is
+    /// taken to hold what is finished in so long.
+    public boolean admits(long cost, long unseenWaitNanos) {
         synchronized (lock) {
             long now = clock.getAsLong();
-            return hasRoom(now) && (whole == null || whole.fits(open, whole.open, cost, now));
+            unseenNanos = unseenWaitNanos;
+            if (whole != null) whole.unseenNanos = unseenWaitNanos;
+            return hasRoom(now) && (whole == null || fitsTheWhole(whole, 0, cost));
         }
     }
 
@@ -191,9 +232,15 @@ public final class Headroom {
 
     private boolean hasRoom(long now) {
         if (!isBehind(now) && !isSwamped(now)) return open < calmRoom(now);
-        boolean hasRoom = open <= roomWhenBehind(now) && isBehind(now) && now - shutUntilNanos >= 0;
+        boolean hasRoom = load(isLate(now), now) <= roomWhenBehind(now) && isBehind(now) && now - shutUntilNanos >= 0;
         if (!hasRoom) refusedNanos = now;
         return hasRoom;
+    }
+
+    private boolean fitsTheWhole(Headroom all, long counted, long cost) {
+        long now = clock.getAsLong();
+        boolean isLate = all.isLate(now);
+        return all.fits(load(isLate, now) - counted, all.load(isLate, now) - counted, cost, now);
     }
 
     /// Whether a part that holds so much may take more.
@@ -213,10 +260,17 @@ public final class Headroom {
     }
 
     private boolean isSwamped(long now) {
-        return open > bounds.burst()
-                && !waiting.isEmpty()
-                && now - waiting.getFirst().sinceNanos > bounds.patienceNanos()
-                && open > stallsWorth(now);
+        return isLate(now) && load(true, now) > Math.max(bounds.burst(), stallsWorth(now));
+    }
+
+    private boolean isLate(long now) {
+        long waitNanos = unseenNanos + (waiting.isEmpty() ? 0 : now - waiting.getFirst().sinceNanos);
+        return waitNanos > bounds.patienceNanos() || now - lateUntilNanos < 0;
+    }
+
+    private long load(boolean isLate, long now) {
+        double unseen = unseenNanos == 0 ? 0 : faded(rate, bounds.horizonNanos(), now) * unseenNanos / SECOND;
+        return (isLate ? open : open - withOthers) + (long) unseen;
     }
 
     private long calmRoom(long now) {
@@ -224,7 +278,7 @@ public final class Headroom {
     }
 
     private long stallsWorth(long now) {
-        return (long) (faded(peakRate, PEAK_MEMORY_NANOS, now) * bounds.stallNanos() / SECOND);
+        return (long) (faded(peakRate, PEAK_MEMORY_NANOS, now) * Bounds.STALL_NANOS / SECOND);
     }
 
     private long roomWhenBehind(long now) {
@@ -244,24 +298,30 @@ public final class Headroom {
     private void learn(long cost, long waitedNanos, long now) {
         rate = faded(rate, bounds.horizonNanos(), now) + (double) cost * SECOND / bounds.horizonNanos();
         peakRate = Math.max(rate, faded(peakRate, PEAK_MEMORY_NANOS, now));
-        wasPrompt = waitedNanos < horizonNanos();
-        meanWaitNanos += (waitedNanos - meanWaitNanos) / WAITS_IN_THE_MEAN;
+        wasPrompt = unseenNanos + waitedNanos < horizonNanos();
+        meanWaitNanos += (unseenNanos + waitedNanos - meanWaitNanos) / WAITS_IN_THE_MEAN;
         watchThePile(Math.min(now - finishedNanos, LONGEST_GAP_NANOS), now);
         finishedNanos = now;
     }
 
     /// The best recent rate may be one that it no longer has. What a stall has left is late too, but that pile shrinks.
     private void watchThePile(long gapNanos, long now) {
-        boolean isLate = meanWaitNanos > bounds.stallNanos() / 2;
+        boolean isLate = meanWaitNanos > Bounds.STALL_NANOS / 2;
         lateForNanos += gapNanos;
         if (isLate && lateForNanos < SECOND) return;
-        if (isLate && open > bounds.least() && open >= openWhenLate) refusedNanos = now;
+        if (isLate && load(true, finishedNanos) > bounds.least() && meanWaitNanos >= waitWhenLateNanos)
+            refusedNanos = now;
         lateForNanos = 0;
-        openWhenLate = open;
+        waitWhenLateNanos = meanWaitNanos;
     }
 
     private double faded(double perSecond, long memoryNanos, long now) {
         return perSecond * StrictMath.exp((double) (finishedNanos - now) / memoryNanos);
+    }
+
+    private void leaveWithOthers(long cost) {
+        withOthers += cost;
+        if (whole != null) whole.withOthers += cost;
     }
 
     private void hold(long cost) {

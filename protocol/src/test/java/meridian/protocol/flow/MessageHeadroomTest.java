@@ -8,6 +8,9 @@ import org.junit.jupiter.api.Test;
 
 /// One thread, a millisecond at a time.
 class MessageHeadroomTest {
+    /// Each message passes the thread so many more times.
+    private static final int LATER_STEPS = 5;
+
     private long nowMs;
     private final Headroom room = new Headroom(Bounds.MESSAGES, () -> nowMs * 1_000_000);
     private final ArrayDeque<Runnable> thread = new ArrayDeque<>();
@@ -20,7 +23,7 @@ class MessageHeadroomTest {
         longestMs = 0;
         for (long end = nowMs + millis; nowMs < end; nowMs++) {
             for (int i = 0; i < offeredEach; i++) offer();
-            for (int most = served + servedEach; served < most && !thread.isEmpty(); )
+            for (int i = 0; i < servedEach * (1 + LATER_STEPS) && !thread.isEmpty(); i++)
                 thread.remove().run();
         }
     }
@@ -33,10 +36,18 @@ class MessageHeadroomTest {
         long sinceMs = nowMs;
         Headroom.Permit permit = room.begin(Bounds.OFFER_COST);
         thread.add(() -> {
-            permit.finish();
-            served++;
-            longestMs = Math.max(longestMs, nowMs - sinceMs);
+            permit.waitsForOthers();
+            pass(LATER_STEPS, () -> {
+                permit.finish();
+                served++;
+                longestMs = Math.max(longestMs, nowMs - sinceMs);
+            });
         });
+    }
+
+    private void pass(int steps, Runnable then) {
+        if (steps == 0) then.run();
+        else thread.add(() -> pass(steps - 1, then));
     }
 
     @Test
@@ -51,9 +62,30 @@ class MessageHeadroomTest {
         assertEquals(0, refused);
     }
 
+    /// Each is served as soon as it is read, so hardly any is ever open. Refusing one takes a tenth as long.
     @Test
-    void norDoesColdCodeThatSoonKeepsUp() {
-        run(1000, 1, 0);
+    void aQueueInTheSocketsIsAnOverloadToo() {
+        var sockets = new ArrayDeque<Long>();
+        for (int tenths = 0; nowMs < 20_000; nowMs++) {
+            if (nowMs == 5000) longestMs = served = 0;
+            for (int i = 0; i < 3; i++) sockets.add(nowMs);
+            for (tenths = Math.min(tenths, 0) + 10; tenths > 0 && !sockets.isEmpty(); tenths--) {
+                long waitedMs = nowMs - sockets.remove();
+                longestMs = Math.max(longestMs, waitedMs);
+                if (!room.admits(Bounds.OFFER_COST, waitedMs * 1_000_000)) continue;
+                room.begin(Bounds.OFFER_COST).finish();
+                served++;
+                tenths -= 9;
+            }
+        }
+
+        assertTrue(longestMs < 600, longestMs + " ms");
+        assertEquals(15_000 * 7 / 9.0, served, 300);
+    }
+
+    @Test
+    void coldCodeThatSoonKeepsUpRefusesNothing() {
+        run(500, 1, 0);
         assertEquals(0, refused);
         run(1000, 1, 1);
         assertEquals(0, refused);
@@ -62,10 +94,11 @@ class MessageHeadroomTest {
     }
 
     @Test
-    void aPauseRefusesNothing() {
+    void aPauseRefusesNothingAndNeitherDoPayeesThatThinkLong() {
+        for (int i = 0; i < 50_000; i++) room.begin(Bounds.OFFER_COST).waitsForOthers();
         run(1000, 1, 3);
         assertEquals(0, refused);
-        run(250, 1, 0);
+        run(50, 1, 0);
         assertEquals(0, refused);
         run(1000, 1, 3);
         assertEquals(0, refused);

@@ -5,6 +5,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.socket.DuplexChannel;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import meridian.server.http.Request.TimeLimit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,13 @@ final class Departure {
                 > Math.max(LEAST_PATIENCE_MILLIS, limit.timeout().toMillis()))
             throw Exchange.overloaded("request waited for the server for longer than its timeout");
         if (info.state() != ESTABLISHED && info.lastDataRecv() > WAIT_MILLIS) throw gone();
+    }
+
+    /// How long ago the last bytes came. Zero where the system does not tell.
+    static long unreadNanos(Channel channel) {
+        return channel instanceof EpollSocketChannel socket
+                ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
+                : 0;
     }
 
     /// Call it when a request's turn has come. Any thread may.

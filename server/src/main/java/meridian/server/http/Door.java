@@ -35,15 +35,17 @@ final class Door {
         private final Request request;
         private final Headroom.Permit permit;
         private final boolean isChunked;
+        private final boolean countsToItsAnswer;
         private final long enteredNanos = clock.getAsLong();
         private long bytes;
         private boolean isHeld;
 
-        private Pass(Request request, long bytes, boolean isChunked) {
+        private Pass(Request request, Headroom room, long bytes, boolean isChunked) {
             this.request = request;
             this.bytes = bytes;
             this.isChunked = isChunked;
-            permit = roomFor(request.work()).take(Math.min(costOf(request, bytes), COST_WHILE_ARRIVING));
+            countsToItsAnswer = request.work() == Work.WRITE || room.equals(inSeemingOutage);
+            permit = room.take(Math.min(costOf(request, bytes), COST_WHILE_ARRIVING));
             isHeld = mayFlood(request.work()) && flood.isHeld(enteredNanos);
         }
 
@@ -59,7 +61,7 @@ final class Door {
             long now = clock.getAsLong();
             long nanos = isHeld ? flood.nanosToWait(transfersIn(bytes), now) : 0;
             isHeld = nanos > 0;
-            if (isHeld && now - enteredNanos > Bounds.WRITES.stallNanos() / 2 && writes.isBehind())
+            if (isHeld && now - enteredNanos > Bounds.STALL_NANOS / 2 && writes.isBehind())
                 throw Exchange.overloaded("writes come faster than they could ever be served");
             return nanos;
         }
@@ -82,19 +84,19 @@ final class Door {
             if (cost > COST_WHILE_ARRIVING && !permit.stillFits(cost)) refuse(request);
         }
 
-        /// Its handler has returned. Only a [Work#WRITE] counts for longer, since others may wait for one that needs
-        /// their room.
+        /// Its handler has returned. A write that may wait for another ends here, since that one may need its room.
         void handled() {
-            if (request.work() == Work.WRITE) return;
+            if (countsToItsAnswer) return;
             var taking = request.taking();
-            if (taking != null) taking.whenComplete((_, _) -> permit.finish());
+            if (taking != null) taking.whenComplete((_, _) -> permit.waitsForOthers());
             else if (request.work() == Work.WRITE_OR_REPLY) permit.drop();
             else permit.finish();
         }
 
         void answered() {
-            if (request.work() != Work.WRITE) return;
-            if (request.isTurnedAway()) {
+            if (request.work() != Work.WRITE) {
+                permit.finish();
+            } else if (request.isTurnedAway()) {
                 permit.turnAway();
             } else {
                 permit.finish();
@@ -110,9 +112,13 @@ final class Door {
     private final LongSupplier clock;
     private final Headroom writes;
     private final Headroom messages;
-    /// A party that cannot pay must hear the cause, whatever the others do.
+    /// A party that cannot pay must hear the cause, and not of an overload.
     private final Headroom inOutage;
 
+    /// But an overload can starve a party's thread until it only seems so, and its writes then still take their time.
+    private final Headroom inSeemingOutage;
+
+    private final Headroom allWrites;
     private final FloodLimit flood;
     private volatile long lastChunkedBytes = RequestReader.READ_BYTES;
 
@@ -121,23 +127,28 @@ final class Door {
         writes = hall.writes.newPart(Bounds.WRITES);
         messages = hall.messages.newPart(Bounds.MESSAGES);
         inOutage = new Headroom(Bounds.WRITES, clock);
+        inSeemingOutage = hall.writes.newPart(Bounds.WRITES);
+        allWrites = hall.writes;
         flood = new FloodLimit(hall.company, clock.getAsLong());
     }
 
+    /// @param unreadNanos how long it has waited for its socket's thread
     /// @throws HttpError if the write would wait too long
-    Pass enter(Request request, long announcedBytes) {
+    Pass enter(Request request, long announcedBytes, long unreadNanos) {
         long bytes = announcedBytes == CHUNKED ? lastChunkedBytes : announcedBytes;
         long cost = costOf(request, bytes);
         if (mayFlood(request.work())) flood.offered(transfersIn(bytes), clock.getAsLong());
         // A message ends in a write to the same ledger.
         boolean isLedgerBehind = request.work() == Work.WRITE_OR_REPLY && writes.isBehind() && !writes.admits(cost);
-        if (isLedgerBehind || !roomFor(request.work()).admits(cost)) refuse(request);
-        return new Pass(request, bytes, announcedBytes == CHUNKED);
+        Headroom room = roomFor(request.work());
+        if (isLedgerBehind || !room.admits(cost, unreadNanos)) refuse(request);
+        return new Pass(request, room, bytes, announcedBytes == CHUNKED);
     }
 
     private Headroom roomFor(Work work) {
         if (work == Work.WRITE_OR_REPLY) return messages;
-        return work == Work.WRITE_IN_OUTAGE ? inOutage : writes;
+        if (work != Work.WRITE_IN_OUTAGE) return writes;
+        return allWrites.isBehind() ? inSeemingOutage : inOutage;
     }
 
     private static void refuse(Request request) {

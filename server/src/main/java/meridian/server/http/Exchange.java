@@ -49,8 +49,9 @@ final class Exchange {
     }
 
     /// @throws HttpError if it is a write, and would wait too long
-    void passDoor(long announcedBytes) {
-        if (request.work().isWrite()) pass = party.door().enter(request, announcedBytes);
+    void passDoor(Channel channel, long announcedBytes) {
+        if (request.work().isWrite())
+            pass = party.door().enter(request, announcedBytes, Departure.unreadNanos(channel));
     }
 
     /// The server is holding its body back.

@@ -216,8 +216,8 @@ public final class Request {
         isOverloaded = true;
     }
 
-    /// For the handler of a [Work#WRITE_OR_REPLY] to say, before it returns, that this is new work. It then counts
-    /// against its party until the stage completes.
+    /// For the handler of a [Work#WRITE_OR_REPLY] to say, before it returns, that this is new work. It waits for
+    /// this server until the stage completes, and then for another party.
     public void takenAt(CompletionStage<?> stage) {
         taking = stage;
     }

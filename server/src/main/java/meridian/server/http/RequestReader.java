@@ -204,7 +204,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         current = new Exchange(request, handler, party, limits.bodyBytes());
         long length = HttpUtil.getContentLength(head, 0L);
         current.makeRoom(length);
-        current.passDoor(HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length);
+        current.passDoor(channel, HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length);
         if (isKnown) current.chargeOverhead();
         else countUncharged();
         holdsBackTheNext |= current.isCostly();

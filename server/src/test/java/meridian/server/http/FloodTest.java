@@ -1,6 +1,8 @@
 package meridian.server.http;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -89,6 +91,19 @@ class FloodTest {
         assertHeld();
     }
 
+    @Test
+    void partiesThatAnOverloadMakesSeemUnableToPayAddNoMoreToIt() {
+        for (int i = 0; i < 40; i++)
+            new Door(hall).enter(write(), ARRAY_BYTES, 0).arrived(ARRAY_BYTES);
+        now += 1000 * MILLISECOND;
+        assertThrows(HttpError.class, () -> quiet.enter(write(), ARRAY_BYTES, 0));
+
+        Request doubted = write();
+        doubted.countAs(Work.WRITE_IN_OUTAGE);
+        assertThrows(HttpError.class, () -> loud.enter(doubted, ARRAY_BYTES, 0));
+        assertDoesNotThrow(() -> loud.enter(doubted, 200, 0));
+    }
+
     private void assertHeld() {
         run(2000, 0, quiet);
         run(2000, 1000, quiet);
@@ -104,13 +119,13 @@ class FloodTest {
             for (; offered < (at + 1) * arraysPerSecond / 1000; offered++) offer();
             held.removeIf(this::hasEnded);
             if (at % 20 != 0) continue;
-            finish(paying.enter(write(), neighboursBytes));
+            finish(paying.enter(write(), neighboursBytes, 0));
         }
     }
 
     private void offer() {
         try {
-            held.add(loud.enter(write(), announcedBytes));
+            held.add(loud.enter(write(), announcedBytes, 0));
             held.getLast().arrived(ARRAY_BYTES);
         } catch (HttpError _) {
             refused++;

@@ -8,10 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import meridian.gateway.inbox.Delivery;
 import meridian.gateway.iso.Verdict;
 import meridian.gateway.letter.Ticket;
@@ -137,6 +140,32 @@ class SwampedPayeeTest {
         banks.consortium.runFor(ofSeconds(8));
 
         assertEquals(Set.of(Verdict.PAID), others);
+    }
+
+    /// Each open offer may hold a connection and memory of its bank.
+    @Test
+    void aPayeeThatIsDownGetsOnlySoManyOffersAndDelaysNoneToAnother() {
+        var refused = new AtomicInteger();
+        var waits = new ArrayList<Duration>();
+        thought = ofMillis(10);
+        var _ = offer(2, 1);
+        for (int step = 0; step < 30; step++) {
+            for (int i = 0; i < 100; i++) {
+                var offer = Correspondents.offerOf(++made);
+                banks.systems.send(
+                        banks.payer, offer, banks.systems.pacs008(offer, 3, 1), Correspondents.LONG, each -> {
+                            if (each.verdict().equals(Verdict.pending("too_many_offers"))) refused.incrementAndGet();
+                        });
+            }
+            var offer = Correspondents.offerOf(++made);
+            Duration before = banks.consortium.now();
+            assertEquals(Verdict.PAID, banks.send(banks.payer, offer, banks.systems.pacs008(offer, PAYEE, 1)));
+            waits.add(banks.consortium.now().minus(before));
+            banks.consortium.runFor(ofMillis(50));
+        }
+
+        assertEquals(1000, refused.get());
+        assertTrue(Collections.max(waits).compareTo(ofMillis(100)) < 0, waits.toString());
     }
 
     /// Until its first verdict, it looks like one that thinks about every offer at once.
