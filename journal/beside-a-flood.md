@@ -22,6 +22,8 @@ The drill's p99 is the fifth slowest of 500 calls, from the flood's first moment
 
 A burst looks like a flood at first. So for 250 ms its writes only wait, and a wrong guess costs about as long as the burst lasted.
 
+[The pace has since been fixed](headroom.md) at its least.
+
 **The price:** beside a paying neighbour, a flooder gets as little as 40,000/s where it got 375,000. **The gap:** a bank that offers under 60 MiB/s is not held,
 though on eight cores 48 MiB/s takes them all.
 

@@ -7,7 +7,7 @@ So 250 banks' arrays each waited 4 s, and large files ran out of time side by si
 
 ## The design
 
-`Workload` is the same `SharedRoom` as the heap's budget, with a total that follows the answers. [The manual](../docs/overload.md#time) has the rule.
+`Workload` is the same `SharedRoom` as the heap's budget, with a total that follows the answers. [One rule](headroom.md) has since replaced it.
 
 ## Measurements
 

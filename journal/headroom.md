@@ -1,0 +1,55 @@
+# One rule admits work
+
+## The problem
+
+Eight judges could hold or refuse a payment, each in a unit of its own: `Backlog` twice, `Flood` with `Neighbours`, `Workload`, `SlowStart`, `Lag`, `PayeePace` and `BacklogLimit`. None saw a queue in the sockets, and payments by message collapsed in an overload.
+
+## The rule
+
+`Headroom` keeps `Backlog`'s idea, since [a rule by age](overload.md) takes a change of leader for an overload. Its unit is the transfer in an array. A request costs 4 more, a body costs by its bytes and copies, and a message of 2 KB costs about 25. `Bounds` has the numbers of each use.
+
+| Use | Least | Burst | Ceiling with no rate | Patience, ms | Horizon, ms |
+|---|---|---|---|---|---|
+| A bank's writes | 1,250 | 20,000 | None | 250 | 400 |
+| A process's writes | 4,000 | 7,500 a core, up to four | 40,000 a core | 250 | 800 |
+| A bank's messages | 32 messages | 2,000 messages | None | 50 | 300 |
+| A process's messages | 160 messages | 2,000 messages | 1,600 messages a core | 50 | 300 |
+| A gateway's queue | A hundredth of it | 0 | None | 1,000 | 1,000 |
+| A payee | 1 offer | 0 | 16 offers | 1,500 | 1,500 |
+| Arrays that waited for an opening | 0 | None | 1 array | 3,000 | 1,500 |
+
+Those for writes and the queue come from the old judges. The others were set against the unit tests and the simulator. The simulator runs the uses for the queue and the payee. It has no HTTP, so the others run only on the tests' own clocks.
+
+## What could not become that rule
+
+| Part | Why it stays |
+|---|---|
+| `FloodLimit`, a fixed rate | A flood that is served at the full rate slows its neighbours, however short its queue is. [A window of 1,000 operations still doubled their p99](beside-a-flood.md). The pace no longer rises, so a flooder on a large machine gets 40,000 a second, where it could reach 400,000 |
+| `PayeeQueue`'s question whether a payee works in turn | A payee that thinks for 5 s about everything at once is no queue. The class says which offers count, and `Headroom` gives their room |
+| `OpeningGate` | Whether a bank is open is no question of load. `Headroom` paces what has waited |
+
+An idle warm process no longer has four times a cold one's ceiling. It earns more only by its recent rate.
+
+## What failed
+
+- **A permit from the head to the shard's first step.** The queue was in the sockets, so nothing was ever refused, and a gateway on two crowded cores certified nothing. The kernel's `TCP_INFO` now tells how long a request lay unread, and that time counts as a queue.
+- **Ending a message's permit at its first step.** That step displaces the later ones, so its rate is well above the capacity, and too much got in. In the warm run below 10,534 offers ran out. A permit now lasts to the answer. Only its first step is timed, and the rest counts only while something is late.
+- **Letting a bank that cannot pay pass by the process's room,** as `Workload` did. In `crowded-gateway` starved banks lost sight of the quorum, so their arrays passed and took the whole core. The drill failed in two runs of two, with medians of 2.2 to 3.8 s. Such writes now count while the process is behind. It then passed, in one run on a crowded machine, with medians of 0.6 to 1.2 s.
+- A payee's patience of 1 s starved one that polls once a second.
+- Growth only for waits under nine tenths of the horizon starved a ledger that takes 0.9 s. The horizons were shortened in its place.
+
+## Measurements
+
+These are single runs on a 32-core AMD EPYC virtual machine, **before the second and third cure above.** The gateway had four cores and eight banks, and was both payer and payee. Three clusters ran side by side.
+
+| Messages certified a second, in spans of 4 s | `Lag` and `PayeePace` | `Headroom` |
+|---|---|---|
+| Rising from 1,000 to 11,000, the last four spans | 205, 0, 0, 0 | 1,280, 1,400, 1,440, 1,270 |
+| 4,320 at a new process, the first 32 s | 0 to 218 | 2 to 787, rising |
+| 4,320 again after 12 s of calm, the last four spans | 564, 0, 2, 3 | 1,558, 1,685, 1,796, 1,696 |
+
+A second cluster rose from 720 to 4,320 after 32 s. It dipped to 613, and then served 1,651 to 1,924.
+
+The process was still compiling after a minute, so these runs give no capacity, and **the 80% has not been shown.** In its first 20 s it carried under 800 a second, so it rightly refused some of 1,000. `message-overload` therefore warms up for a minute. It has not been run in that form.
+
+`quiet-bank` passed on that build: beside the flood, the p99 went from 10.1 to 12.1 ms. `overload --via http` was still writing its requests when its 200 s were up, and has no result.
