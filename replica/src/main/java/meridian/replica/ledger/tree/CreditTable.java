@@ -17,7 +17,7 @@ import meridian.protocol.wire.BigEndian;
 /// block's clock. No credit stays for 2^16 of either. A record has eight *slots*, which fill in order, and a full one
 /// is followed by the lowest that is empty. An empty slot is all zeros.
 public final class CreditTable {
-    public static final int NONE = CreditIndex.NONE;
+    public static final int NONE = SlotChains.NONE;
     public static final int SLOTS = 8;
 
     private static final int SLOT_BYTES = 32;
@@ -32,7 +32,7 @@ public final class CreditTable {
     private static final long ODD = 0x9E3779B97F4A7C15L;
 
     private final RecordTree tree;
-    private final CreditIndex index = new CreditIndex(this::hashOf);
+    private final SlotChains index = new SlotChains(this::hashOf);
     /// The records that hold credits, the oldest first.
     private final Deque<Integer> queue = new ArrayDeque<>();
 

@@ -5,7 +5,7 @@ import java.util.function.IntUnaryOperator;
 
 /// Chains of slots by their hashes. It gains one bucket at a time, so that no block waits for a whole table to be built
 /// again.
-final class CreditIndex {
+final class SlotChains {
     static final int NONE = -1;
 
     private final IntUnaryOperator hashOfSlot;
@@ -16,7 +16,7 @@ final class CreditIndex {
     private int buckets = 1;
     private int size;
 
-    CreditIndex(IntUnaryOperator hashOfSlot) {
+    SlotChains(IntUnaryOperator hashOfSlot) {
         this.hashOfSlot = hashOfSlot;
     }
 
