@@ -11,14 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import meridian.protocol.chain.Batch;
 import meridian.protocol.chain.BlockHeader;
 import meridian.protocol.chain.ChainEnd;
 import meridian.protocol.chain.WindowClock;
 import meridian.protocol.committee.Peer;
+import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ConsensusMessage.Proposal;
 import meridian.protocol.message.Message;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
+import meridian.testkit.simulation.RogueGateway;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.machine.Machine;
 import org.junit.jupiter.api.Test;
@@ -84,7 +87,7 @@ class HurriedWindowTest {
     @ValueSource(ints = {4, 5})
     void onlyBeforeVersionFiveDoMembersLetIt(int rules) {
         consortium = Simulation.withSeed(1).rules(rules).banks(2).found();
-        hurry(100);
+        hurry(100, false);
 
         long gained = looks.stream()
                 .flatMapToLong(from -> looks.stream()
@@ -94,12 +97,13 @@ class HurriedWindowTest {
                 .orElseThrow();
         // A look sees a block when it is final, and the votes came up to a step earlier.
         assertTrue(rules == 5 ? gained >= 750 && gained <= 1250 : gained > WindowClock.LIFE_MILLIS, gained + " ms");
-        Plots.assertServes(consortium);
+        consortium.awaitCertificate(
+                consortium.bank(0).account(0).pay(consortium.bank(0).account(1), 1));
     }
 
     @Test
     void theHonestLeaderAfterItLosesNoVoteAndSoonStampsThePresent() {
-        hurry(3);
+        hurry(3, true);
 
         Set<Long> views = new TreeSet<>();
         for (long each = 1; each <= height; each++)
@@ -112,7 +116,7 @@ class HurriedWindowTest {
         assertTrue(lagMillis < 300, lagMillis + " ms");
     }
 
-    private void hurry(int blocks) {
+    private void hurry(int blocks, boolean hasWork) {
         consortium.network().tap((_, message) -> {
             if (message instanceof Proposal proposal && proposal.seat() != 0)
                 honestlyProposedMillis.putIfAbsent(
@@ -120,8 +124,15 @@ class HurriedWindowTest {
         });
         consortium.startAll();
         consortium.members().getFirst().corrupt(new Hurrier(blocks));
+        RogueGateway bank = consortium.turnRogue(consortium.bank(1));
         look();
         consortium.await("a block", () -> consortium.height() > 0);
+        // With a batch waiting, the next leader proposes at once.
+        long branch = consortium.chain().membership().branch();
+        if (hasWork)
+            bank.submit(
+                    Batch.opening(consortium.domain(), bank.key(), 1, Hash.ZERO, Hash.ZERO, branch),
+                    consortium.members());
         for (int i = 0; i < 150; i++) {
             consortium.runFor(LOOK);
             look();
