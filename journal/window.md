@@ -1,6 +1,7 @@
 # The ledger credits a payment once
 
-This is the design of version 5 of the rules, and `model/window.py` is its model. **The product does not have it yet.**
+This is the design of version 5 of the rules, and `model/window.py` and `model/stopwatches.py` are its models. **The ledger has its half. The gateways do not have theirs yet:** they still reserve, and send the old kind of transfer.
+So only tests can reach the version. They set `MERIDIAN_TEST_RULES=5` for real processes, and `Build` is the one place that reads it. Every node of this build executes version 5, but without the variable none says that it knows it.
 
 ## The problem
 
@@ -36,10 +37,10 @@ and *equal* with only a `TxId`. A payment with neither name stays a transfer of 
 **The window** lists each applied, unlinked transfer that has a long seal, whether or not its payee was asked.
 
 - It has one entry for each payee, id and payer, which is that payer's first. With one for a payee and id, a cent would hide the true credit.
-- Its clock is running time. A block adds its step of ledger time, but at most 500 ms, so that an outage ages nothing. It adds
-  at least a little, so that the window still drains while ledger time is ahead and stands still.
+- Its clock is running time. A block adds its step of ledger time, but at most 250 ms, so that an outage ages nothing. It adds
+  at least 1 ms, so that the window still drains while ledger time is ahead and stands still.
 - No leader can hurry that clock. A member withholds its vote while the window's clock would be over 1 s ahead of what the member's own stopwatch allows.
-  What the stopwatch has gained beyond that second is not saved up.
+  What the stopwatch has gained beyond that second is not saved up. [The voting rule](#the-voting-rule) has the details.
 - Entries go at an age of 10 s, a whole block's at a time. The `floor` is the height of the last block that went, and begins
   at the switch.
 - Each payer has a quota of entries. Nothing is dropped early to make room. Over its quota, a transfer that was not accepted
@@ -68,7 +69,7 @@ An acceptance of version 3 rests on a lease in a writer's memory, and a ledger c
 the end of version 3. The switch closes every bank's chain, as the earlier ones did, which also shuts out a gateway that would still reserve.
 
 **A ceremony.** Under version 4 a batch from a voided block can be ordered again, until its bank's next opening applies. Under version 5 the restart's
-block closes every bank's chain, and an opening names the number of restarts. Closing alone is not enough, since a voided opening names the last one that was kept, and so
+block closes every bank's chain, and an opening names the `branch`. Closing alone is not enough, since a voided opening names the last one that was kept, and so
 would apply again. A payer drops every verdict at a ceremony, since an acceptance of version 4 names no branch.
 
 A ceremony that voids the switch runs under version 4, and has [that version's bug](bugs/voided-reservation.md). The next switch ends it, by closing the chains.
@@ -79,7 +80,7 @@ A ceremony that voids the switch runs under version 4, and has [that version's b
    sealed one that was paid unasked by a bank over its quota. The model bounds the gap by the payer's 2 s, and it is usually about
    100 ms. Listing every plain transfer would more than double the cost of executing one, by a guess. The gateway is to raise an
    alert when its feed shows both.
-2. A signed transfer that is ordered more than about 7 s of running time after its verdict can be rejected before a longer deadline.
+2. A signed transfer that is ordered more than about 8 s of running time after its verdict can be rejected before a longer deadline. Under a lying leader that is 6 s.
 3. The ledger cannot check a verdict. A payer that lies about `seen` or `match`, or uses the old kind of transfer, has paid unasked with its own money. If its transfer is linked or over its
    quota, it is not listed, and an honest rival pays too. The payee's system may have accepted both, so the alert of the first point must count seals that say *accepted*.
 4. If one amount is under half of the other, both can be credited, as today. Only a bank's first use of an id counts as a copy, also as today.
@@ -94,8 +95,50 @@ A ceremony that voids the switch runs under version 4, and has [that version's b
 | A block adds its step of ledger time, and no more | Ledger time stands still when it is ahead. Every payer would then reach its quota, and stay there | A block always adds some time |
 | The payer counts its entries in the window | Its own unasked transfers that are signed and not yet ordered take the room first | The writer counts those too |
 
-The least step is still to be measured. Blocks can be 4 ms apart, so with a step of 1 ms no honest leader ages the window faster than real
-time. But it would hold each payer to a quarter of its usual rate or less while ledger time stands still.
+Blocks can be 4 ms apart, so with a least step of 1 ms no honest leader ages the window faster than real time. By arithmetic, that holds each payer to a quarter
+of its usual rate or less while ledger time stands still. A larger one would run into the voting rule.
+
+## What building it changed
+
+| The design | What was wrong | Now |
+|---|---|---|
+| An opening names the number of restarts | A second ceremony can void the first, and then has the same number. The model's number counts voided ceremonies too, which no ledger can | It names the `branch`, in the 8 bytes that had the mark of version 4 |
+| A writer opens once it has proved the branch | In the simulator, with three sites, the longest wait at the switch was 227 ms, and the earlier switches keep under 200 | It takes the branch from the handover at once, and the proof can only correct that |
+| A new kind of operation | Every program that looks for `transfer` would miss payments by message | It has a code of its own in a batch, and is a `transfer` with three more fields everywhere else |
+| Records of 40 bytes, each in the lowest free place | Each brings 43 bytes of hashes, and the queue needs 4 more | Eight credits of 32 bytes share a record, and the queue is one of records. No credit stays for 2^16 blocks or milliseconds, so 16 bits hold each |
+| The index doubles | A block would wait while millions of entries are hashed again | It gains one bucket with each credit |
+| A resend is compared byte for byte | A payment with a renewed acceptance would be a conflict with itself | The check is left out of the comparison, and of the index's fingerprint |
+| The payer drops verdicts at a ceremony | A call that is already waiting would be signed by the next life. If the ceremony voided the switch, no member would order that batch, and the bank's chain would stop | The writer signs a check only for the branch of its own opening, and otherwise answers `pending` with `other_branch` |
+
+A page of the feed proves its `RulesStamp`, which has the version and the branch, whether it ends in a block or in the state. `Gateway.window` proves the floor, the bank's count and its quota.
+
+**Quotas.** The ledger cannot know which bank is the largest, so every governor may send a quarter of the burst. A shared pool on top would be smaller, but then a flood could
+take what a payer had counted on. Deriving the quota from a bank's share of the log needed no new field, but gave 970 participants 16 million entries.
+
+## The voting rule
+
+A member has an allowance, and each block takes its step from it. `model/stopwatches.py` breaks each of these ways.
+
+| Way | What breaks |
+|---|---|
+| Charge only the blocks that the member itself has backed | A liar shows its blocks to the members in turn, and spends each one's allowance |
+| Charge every block in full | A member that was paused comes back in debt, and cannot vote |
+| The allowance grows exactly as the stopwatch does | A slow stopwatch falls behind honest leaders, and nothing ever makes that up |
+| An honest leader always stamps the present | A liar empties the allowances and hands over. The next leader's first block then waits for its votes, and that leader gets the blame |
+| It stamps the present if its own allowance covers that | The voters learned of the liar's blocks later, and have less |
+
+So the allowance grows an eighth faster, which also covers the tenth that a member's own clock may gain while it is corrected. A liar can use that margin, and so shorten the window from 10 s to (10 - 1) / 1.125 = 8.
+The longest step went from 500 ms to 250, since a vote can wait for as long as a step takes to earn. An idle ledger's blocks are 200 ms apart, so it still drains in real time.
+
+**The price.** A member that has just caught up has no allowance, since it cannot tell blocks that it slept through from hurried ones. Its first votes can be up to 220 ms late, and if it leads, it keeps ledger time
+still for about 0.6 s. Charging missed blocks against the time that it was away would avoid that. But after an outage every member has been away, and a view can inherit a block that only one of them has backed.
+A member that starts has a full allowance, so each start gives a liar up to one more second.
+
+In `HurriedWindowTest` a leader makes a minute up in steps of 250 ms. Under version 4 the clock gains more than the window's whole life, and under version 5 about a second.
+
+## What it costs
+
+COSTS
 
 ## An attempt to break it
 
@@ -103,7 +146,7 @@ A model-run review read the model beside the code of reservations and of the swi
 
 | Hole | The run | Now |
 |---|---|---|
-| A leader can empty the window (`rush`) | No rule bounds a block's time from below. After an outage a lying leader makes the time up in 20 blocks of 500 ms, which take 80 ms. Every transfer that is under way is then rejected for good | Members hold the window's clock to their stopwatches. The model has only the effect, so this voting rule needs a model of its own for fast and slow stopwatches |
+| A leader can empty the window (`rush`) | No rule bounds a block's time from below. After an outage a lying leader makes the time up in 20 blocks of 500 ms, which take 80 ms. Every transfer that is under way is then rejected for good | Members hold the window's clock to their stopwatches. This model has only the effect, and the voting rule has a model of its own |
 | Only the first reservation was looked up (`holder`) | The first has lapsed and the second has not. The model read the whole row, and the rule did not | The whole row |
 | A switch from version 3 (`lease`) | No reservation is on the ledger, and a short seal is not listed | The wait of 10 s |
 | The model let every ceremony end the acceptances of version 4 (`unclosed`, `kept`) | One that runs under version 4 closes no chain. The voided transfer pays after the next switch, beside a rival. So does an acceptance that a payer has kept | The switch closes the chains, and the payer drops its verdicts. Before that switch the second credit remains, and the product has it today |

@@ -21,6 +21,9 @@ no field of a commit, a committee, a batch or a summary of results is new in ver
 
 **Test.** `RefsTest.norOnALedgerThatHasSkippedAVersion` is expected to fail.
 
+**From version 5** the summary of a block's results names the version of its rules, so every receipt shows it and no cheat can leave it out. `ShortSeals` then takes the receipt's last handover that changed no member for the latest that the
+switch can have been. `RefsTest.butAReceiptOfVersionFiveShowsItsRules` goes from version 2 straight to 5. The bug remains for the blocks of version 4, and for at most the first minute of version 5 on a ledger that has skipped.
+
 ## A second attempt
 
 The argument stands for a verifier that has only the genesis and the file. The one mark that version 4 leaves in a batch is in an opening's nonce, and a receipt of any later batch does not open that.

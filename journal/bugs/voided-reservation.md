@@ -18,6 +18,6 @@ It takes a ceremony that voids the payee's certificate, a second bank that offer
 | Wait until every bank has opened a new chain | A bank may stay down. And a voided opening can itself be ordered again, with the batches that follow it |
 | Members refuse to vote for batches of old chains | They cannot tell a voided opening from a new one, and a local condition on an inherited block stops the ledger |
 
-**The cure.** Under version 5 the restart's block closes every chain, and an opening names the number of restarts. In the model that is enough.
+**The cure.** Under version 5 the restart's block closes every chain, and an opening names the branch. The ledger has that now, but only tests can reach the version.
 
-**Tests.** Both cases of `VoidedReservationTest` are expected to fail.
+**Tests.** The two cases of `VoidedReservationTest` under version 4 are expected to fail. The same run credits once under version 5, and a voided opening applies again only under version 4.
