@@ -138,7 +138,30 @@ In `HurriedWindowTest` a leader makes a minute up in steps of 250 ms. Under vers
 
 ## What it costs
 
-COSTS
+All of this is from three runs in turn on a quiet machine of 32 cores, against the commit before version 5. That commit ran twice in each turn.
+
+**Bare transfers,** by `./meridian bench-ledger --blocks 250,6000`, with and without `--rules 5`. These are the median times of a block in ms, with the range over the runs.
+
+| | Before | Now, version 4 | Now, version 5 |
+|---|---|---|---|
+| 250 transfers | 1.01 (0.94 to 1.99) | 0.99 (0.92 to 1.20) | 1.16 (0.94 to 1.19) |
+| The same with undo | 1.03 (0.97 to 1.93) | 0.99 (0.98 to 1.10) | 1.07 (1.00 to 1.14) |
+| 6,000 transfers | 2.77 (1.83 to 4.94) | 2.83 (2.49 to 3.26) | 2.72 (2.13 to 3.34) |
+| The same with undo | 3.30 (1.98 to 4.71) | 3.11 (2.91 to 3.29) | 2.80 (2.52 to 3.09) |
+
+Every median lies within the range from before. But that range is wide, so these runs could not show a loss of 15%. A bare transfer's path has gained one comparison.
+
+**The window,** by `./meridian bench-window`, which executes blocks 6 ms apart on one thread, with undo and a root for each.
+
+| At 60,000 sealed transfers a second | Of one core | A block's p50 in ms | Its p99 |
+|---|---|---|---|
+| Version 4 | 7.9%, 8.6%, 8.0% | 0.46 to 0.51 | 0.68 to 0.73 |
+| Version 5, with 600,000 credits listed | 13.3%, 16.6%, 14.2% | 0.78 to 0.96 | 1.14 to 1.51 |
+
+So the window takes 5 to 8% of a core, as the prototype did. A credit weighs 52 bytes, where the prototype's weighed about 80. With 30 governors and 969 participants all at their quotas, 7.1 million credits
+took 351 to 354 MiB. That raises a node's least heap from 1,905 MiB to 2,543, and the governors' quotas are 70% of the rise. The bound counts the window from the moment that the switch is enacted.
+
+A fault run of 120 s on a ledger that was founded on version 5 broke no promise. Its gateways still reserved, so its sealed transfers were listed and none was checked.
 
 ## An attempt to break it
 
