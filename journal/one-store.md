@@ -72,6 +72,9 @@ partitioned filter. A filter in front of all files, as the ids have, is the next
 **Deleting the old mark after the migration** looked tidy. But release 5.0.0 takes a missing mark for "all but ten minutes is acknowledged", so going back would have lost
 credits. The file stays, and a new folder gets one.
 
+**The messages were left for 5.0.0 when the gateway closed.** Its tests passed, and a run with both real releases showed none after going back: on SIGTERM a gateway hands
+over and ends, and closes nothing. The planned stop now asks for them, at its beginning and again at its end.
+
 **An opening left its tidying to another thread.** A test that copied the folder then failed now and then. It is done before the opening returns.
 
 ## Left for later

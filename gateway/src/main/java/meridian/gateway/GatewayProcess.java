@@ -338,6 +338,8 @@ public final class GatewayProcess implements AutoCloseable {
     private void leave(Api api, HttpServer http, GatewayHost host) {
         long startNanos = System.nanoTime();
         api.failHealth();
+        // No time may be left for it at the end.
+        var _ = host.prepareToStop();
         // A bank whose loop hangs never keeps its own timeout.
         CompletableFuture.allOf(tenants.values().stream()
                         .map(tenant -> tenant.gateway().handOver(HAND_OVER))
@@ -349,6 +351,7 @@ public final class GatewayProcess implements AutoCloseable {
         drained.copy().completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS).join();
         if (!drained.isDone()) host.closeGateways();
         drained.join();
+        host.prepareToStop().join();
     }
 
     @Override

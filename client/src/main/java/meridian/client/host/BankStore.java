@@ -37,8 +37,9 @@ public final class BankStore {
     private final StoreLoop loop = new StoreLoop();
     private final TableFolder tables;
     private final FeedReader reader;
-    private final Chores snapshots = new Chores();
+    private final Chores errands = new Chores();
     private @Nullable Future<?> snapshotEnd;
+    private volatile Runnable leaving = () -> {};
     final DayBook days;
     final HoldBook holds;
 
@@ -68,6 +69,15 @@ public final class BankStore {
         return reader;
     }
 
+    /// Has this run, perhaps twice, when the process is about to stop. It may block, and may be cut short.
+    public void beforeAStop(Runnable work) {
+        leaving = work;
+    }
+
+    CompletableFuture<Void> prepareToStop() {
+        return CompletableFuture.runAsync(leaving, errands);
+    }
+
     /// Takes up the index of days, if the bank had one. Earlier releases' indexes of days and holds only saved work,
     /// and no snapshot outlasts its process.
     void resume() {
@@ -85,13 +95,13 @@ public final class BankStore {
 
     /// Links the store's files, as of now, into [#SNAPSHOT], unless it has none.
     CompletableFuture<Void> snapshot() {
-        return CompletableFuture.runAsync(this::takeSnapshot, snapshots);
+        return CompletableFuture.runAsync(this::takeSnapshot, errands);
     }
 
     private void takeSnapshot() {
         Path folder = data.resolve(SNAPSHOT);
         if (snapshotEnd != null) snapshotEnd.cancel(false);
-        snapshotEnd = snapshots.after(SNAPSHOT_KEPT.toMillis(), () -> delete(folder));
+        snapshotEnd = errands.after(SNAPSHOT_KEPT.toMillis(), () -> delete(folder));
         try {
             DurableFiles.deleteTree(folder);
             if (!tables.mayExist()) return;

@@ -59,6 +59,14 @@ public final class GatewayHost implements AutoCloseable {
         return budgets.work();
     }
 
+    /// For a process that is about to end without closing its gateways. See [BankStore#beforeAStop].
+    public CompletableFuture<Void> prepareToStop() {
+        return CompletableFuture.allOf(gateways.stream()
+                .filter(gateway -> !gateway.hasClosed())
+                .map(gateway -> gateway.bankStore().prepareToStop())
+                .toArray(CompletableFuture[]::new));
+    }
+
     /// Closes the gateways that are open, and does not wait for any that is being opened.
     public void closeGateways() {
         try (var closers = Executors.newFixedThreadPool(CLOSED_AT_ONCE)) {

@@ -63,7 +63,9 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
             if (file.toString().endsWith(".ended")) {
                 rows.end(item, nowMs);
             } else if (rows.letterOf(item) == null) {
-                if (letter.length > 0) rows.put(item, letter);
+                // A stop may have left the file of a message that ended a moment later.
+                if (letter.length > 0 && rows.has(nameOf(item))) rows.put(item, letter);
+                else if (letter.length > 0) rows.putBack(item, letter);
                 // An unreadable one is the operator's.
                 else Files.move(file, file.resolveSibling(file.getFileName() + ".unreadable"), ATOMIC_MOVE);
             }
@@ -99,11 +101,14 @@ record FormerLetters(Path folder, ObjectStore store, String shelf, SaltKeys keys
             byte[] letter = rows.letterOf(item);
             if (System.nanoTime() - startNanos > patience.toNanos()) throw new IOException("too many messages wait");
             if (Files.notExists(folder)) SecretFiles.createFolder(folder);
-            if (letter != null) Files.write(folder.resolve(nameOf(item)), letter);
+            Path file = folder.resolve(nameOf(item));
+            if (letter != null && Files.notExists(file)) Files.write(file, letter);
         }
     }
 
-    void setAside(Item item, byte[] letter) throws IOException {
+    /// The store notes its name, so that it takes the file back although the message has ended.
+    void setAside(Item item, byte[] letter, KeptRows rows, long nowMs) throws IOException {
+        rows.note(nameOf(item), nowMs);
         if (Files.notExists(folder)) SecretFiles.createFolder(folder);
         DurableFiles.replace(folder.resolve(nameOf(item) + ".run-out"), letter);
     }

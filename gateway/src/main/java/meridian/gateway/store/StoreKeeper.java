@@ -108,6 +108,7 @@ public final class StoreKeeper implements StoreUpkeep {
         tableBackups = new TableBackups(tableSeries, tables);
         storing = new BackupRound("the credits of " + data);
         preparing = new BackupRound("the credits of " + data);
+        store.beforeAStop(this::leaveFormerFiles);
         HOSTED.add(gateway.bank());
     }
 
@@ -169,6 +170,11 @@ public final class StoreKeeper implements StoreUpkeep {
         kept.close();
         storing.close();
         preparing.close();
+        leaveFormerFiles();
+    }
+
+    /// So that the gateway can go back to release 5.0.0.
+    private synchronized void leaveFormerFiles() {
         try {
             if (hasPrepared) leaveMark(true);
             if (tables.mayExist()) formerLetters.leaveFiles(spool.rows(), LEAVING);
@@ -210,7 +216,7 @@ public final class StoreKeeper implements StoreUpkeep {
     @Override
     public void setAside(Item item, byte[] letter) throws IOException {
         (item.side() == Side.FROM ? receivedRunOut : sentRunOut).incrementAndGet();
-        formerLetters.setAside(item, letter);
+        formerLetters.setAside(item, letter, spool.rows(), System.currentTimeMillis());
     }
 
     @Override
@@ -267,7 +273,9 @@ public final class StoreKeeper implements StoreUpkeep {
     private void restore(long beyond) throws IOException, ObjectStoreException, InterruptedException {
         long share = Math.clamp(
                 HEIGHTS_WORTH_ALL_PATIENCE / Math.max(1, gateway.status().height()), 1, 10);
-        hasRestored |= tableBackups.restore(beyond, LONGEST_PATIENCE.dividedBy(share));
+        if (!tableBackups.restore(beyond, LONGEST_PATIENCE.dividedBy(share))) return;
+        hasRestored = true;
+        LOG.log(Level.INFO, "restored the credits through height " + (tableBackups.reach() - 1) + " into " + data);
     }
 
     private void moveFormerLetters() throws IOException {

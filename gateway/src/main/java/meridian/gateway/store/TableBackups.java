@@ -3,7 +3,6 @@ package meridian.gateway.store;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -29,7 +28,6 @@ import meridian.transport.process.SecretFiles;
 /// Backs up a store that has credits, with its other views and the parties of offers, and restores it. One thread backs
 /// up, and another restores.
 final class TableBackups {
-    private static final System.Logger LOG = System.getLogger(TableBackups.class.getName());
 
     /// Of a random number that stays with the store through restores. A store that was begun anew has another, and may
     /// lack parties, so its backups replace none of the old one's.
@@ -88,7 +86,6 @@ final class TableBackups {
     ///
     /// @param patience how long to wait for a backup store that brings next to nothing
     boolean restore(long beyond, Duration patience) throws IOException, ObjectStoreException, InterruptedException {
-        long startNanos = System.nanoTime();
         Stored backup = backups.fetchBest(
                 draft,
                 each -> each.reach() > beyond && tries.getOrDefault(keyOf(each), 0) < MOST_TRIES,
@@ -97,10 +94,6 @@ final class TableBackups {
         if (backup != null) {
             tries.merge(keyOf(backup), 1, Integer::sum);
             store.replaceBy(draft);
-            LOG.log(
-                    Level.INFO,
-                    "restored the credits through height %d into %s in %d ms"
-                            .formatted(backup.reach() - 1, store.path(), (System.nanoTime() - startNanos) / 1_000_000));
         }
         DurableFiles.deleteTree(draft);
         return backup != null;

@@ -145,7 +145,7 @@ class MigrationTest {
         Path folder = data.resolve("letters.1-B");
         var letters = new FormerLetters(
                 folder, FolderStore.madeOnDemand(data.resolve("objects")), "letters", new SaltKeys(List.of(Hash.ZERO)));
-        letters.setAside(letter(1), Samples.LETTER);
+        letters.setAside(letter(1), Samples.LETTER, kept(), 1);
         kept().end(letter(1), 1);
         Files.write(folder.resolve(FormerLetters.nameOf(letter(2))), Samples.LETTER);
         Files.createFile(folder.resolve(FormerLetters.nameOf(letter(3)) + ".ended"));
@@ -175,6 +175,11 @@ class MigrationTest {
         Files.write(file, new byte[3]);
         assertTrue(letters.moveFilesInto(this::kept, 1));
         assertArrayEquals(Samples.LETTER, kept().letterOf(letter(1)));
+
+        letters.leaveFiles(kept(), Duration.ofMinutes(1));
+        kept().end(letter(1), 1);
+        assertTrue(letters.moveFilesInto(this::kept, 1));
+        assertEquals(List.of(), kept().items());
     }
 
     private CreditRows migrated() throws IOException {

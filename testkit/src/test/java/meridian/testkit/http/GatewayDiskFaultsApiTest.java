@@ -1,5 +1,6 @@
 package meridian.testkit.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.UUID.randomUUID;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
@@ -106,6 +107,22 @@ class GatewayDiskFaultsApiTest extends FollowUpsOverHttp {
         ledger.start(GATEWAY);
 
         var _ = next("B02", "pacs.009", id);
+    }
+
+    @Test
+    void aPlannedStopLeavesTheWaitingMessagesWhereTheLastReleaseLooksForThem() throws Exception {
+        UUID id = randomUUID();
+        assertEquals("ACSC", send("B03", pacs009(id, "B03-4")));
+
+        ledger.askGatewayToStop();
+        var left = new StringBuilder();
+        for (Path folder : all("B03", "letters.*")) {
+            for (Path file : filesIn(folder, "PAID-*")) left.append(Files.readString(file, ISO_8859_1));
+        }
+        ledger.stop(GATEWAY);
+        ledger.start(GATEWAY);
+
+        assertTrue(left.toString().contains(id.toString()));
     }
 
     @Test

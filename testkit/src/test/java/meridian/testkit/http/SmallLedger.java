@@ -197,6 +197,11 @@ final class SmallLedger implements AutoCloseable {
         return ((GatewayProcess) requireNonNull(running.get(GATEWAY))).gateway(bank);
     }
 
+    /// All that the gateway does on SIGTERM.
+    void askGatewayToStop() {
+        ((GatewayProcess) requireNonNull(running.get(GATEWAY))).leave();
+    }
+
     SaltKeys saltKeysOf(String bank) {
         return SaltFile.open(bank, dir.resolve(bank + ".payment"));
     }
