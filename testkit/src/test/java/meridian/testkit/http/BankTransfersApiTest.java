@@ -36,9 +36,9 @@ class BankTransfersApiTest extends FollowUpsOverHttp {
         try (Stream<Path> files = Files.walk(directory.resolveSibling(GATEWAY), 2)) {
             assertEquals(
                     2,
-                    files.filter(file -> file.toString().matches(".*/credits[^/]*"))
+                    files.filter(file -> file.toString().matches(".*/store\\.[^/]*"))
                             .count(),
-                    "B01 has no index");
+                    "B01 has no store");
         }
     }
 

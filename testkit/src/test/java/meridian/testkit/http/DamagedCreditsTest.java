@@ -1,5 +1,6 @@
 package meridian.testkit.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static meridian.testkit.http.SmallLedger.GATEWAY;
@@ -16,8 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.client.table.Table;
 import meridian.testkit.http.SmallLedger.Answer;
 import org.junit.jupiter.api.Test;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /// Damage in the middle of the index of credits shows only when a look-up meets it, long after the gateway has started.
 class DamagedCreditsTest extends FollowUpsOverHttp {
@@ -32,7 +37,7 @@ class DamagedCreditsTest extends FollowUpsOverHttp {
         var _ = sendUnasked("B01", pacs008("M", payments));
         assertEquals("ACSC", send("B02", pacs028(quote(ids.getLast()) + agent("InstdAgt", "B01"))));
         ledger.stop(GATEWAY);
-        flipABitInEachTable();
+        flipABitInTheCredits();
         ledger.start(GATEWAY);
 
         String returns = pacs004("M", ids.stream().map(id -> part("R", id, "1")).toArray(String[]::new));
@@ -43,9 +48,11 @@ class DamagedCreditsTest extends FollowUpsOverHttp {
         assertEquals("1000.00", balance("B02-1"));
     }
 
-    private void flipABitInEachTable() throws Exception {
+    /// Damage to another table would show at the start.
+    private void flipABitInTheCredits() throws Exception {
         try (Stream<Path> files = Files.walk(directory.resolveSibling(GATEWAY))) {
-            List<Path> tables = files.filter(file -> file.toString().matches(".*/credits[^/]*/.*\\.sst"))
+            List<Path> tables = files.filter(file -> file.toString().matches(".*/store\\.[^/]*/.*\\.sst"))
+                    .filter(DamagedCreditsTest::isOfCredits)
                     .toList();
             assertFalse(tables.isEmpty());
             for (Path table : tables) {
@@ -53,6 +60,16 @@ class DamagedCreditsTest extends FollowUpsOverHttp {
                 bytes[bytes.length / 2] ^= 1;
                 Files.write(table, bytes);
             }
+        }
+    }
+
+    private static boolean isOfCredits(Path table) {
+        try (var options = new Options();
+                var reader = new SstFileReader(options)) {
+            reader.open(table.toString());
+            return new String(reader.getTableProperties().getColumnFamilyName(), US_ASCII).equals(Table.CREDITS.name());
+        } catch (RocksDBException e) {
+            throw new AssertionError(e);
         }
     }
 
