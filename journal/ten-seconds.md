@@ -61,6 +61,35 @@ and the standbys begin to load after 12 s whether or not banks pay.
 - **Standbys at a session niceness of 19** still took 1.3 CPU-seconds each, and the rest of their start then fell into the backlog: 9.0 and 13.6 s.
 - **The class archive unverified and at a fixed address** made processes listen about 0.7 s sooner. It gives up the check for damage and the random placement, so it was not kept.
 
+## Seven hosts of four cores
+
+The default drill does not keep the 10 s either. These runs had a 32-core AMD EPYC virtual machine to themselves, in the order of the rows. They used the drill's own layout, load and rounds, from a
+script that also sampled the CPU for 10 s after each restart. No answer was wrong or unfinished.
+
+| The optimising compiler's thresholds | Last bank in each round, s | Its CPU-seconds by then: a member, a gateway | Seconds that the 32 cores waited for their host |
+|---|---|---|---|
+| Raised for 20 s | 8.1, 9.4, 10.4 | 0.7 to 1.0, 0.2 to 0.3 | 73 |
+| The usual ones | 9.6, 10.5, 9.4 | 1.8 to 2.0, 0.9 to 1.0 | 106 |
+| Raised for 20 s | 8.2, 11.4, 9.0 | 0.7 to 1.1, up to 0.3 | 135 |
+| The usual ones | 21.1, 9.9, 10.6 | 1.8 to 3.9, 1.0 to 2.4 | 209 |
+
+So `JvmNumbers` stays: without it the median round took 10.2 s against 9.2, though the host also withheld more. The round of 21.1 s is not explained.
+
+**A backoff that outlasted the outage** is gone from all four rows. A gateway's opening follows on batches that the members finalize from their journals, and the pull for those waited for up to 1 s
+because pulls had failed during the outage. Those failures are now forgotten once the ledger shows a batch to fetch. In ten simulated blackouts, the last gateway wrote up to 1,096 ms after the first new
+block before, and within 400 ms now. `BlackoutTest.theFailuresOfTheOutageDoNotDelayAnOpener` holds that. It was not timed by itself on real processes.
+
+**Why the backlog lasts.** In the 10 s after the last bank's first payment, the cores were full. Of a host's 40 CPU-seconds its member took about 12, its gateways 17, and its standby 8 to 11, since that
+loads and catches up just then. The cold ledger certified about 85,000 transfers a second, of which 60,000 were new. An outage of 12 s leaves 720,000, which that surplus needs about 29 s for. The drill kills
+again after 18 s, so only its last round drains, in 20 to 25 s and with the load ending meanwhile. The compiler's thresholds made no clear difference to this.
+
+**Not built.**
+
+- *A standby that waits for the backlog* would free a quarter of the host. It would also leave a failed seat empty for that much longer.
+- *The restart check before the state is loaded* can gain at most the check's wait of 0.2 s. It would let a key be fenced before the roster is known, which needs the model first.
+- *A cheaper start on a host of its own,* without the vector module and with the heap touched later, does not touch this drill, whose hosts are shared.
+- *A state that is mapped and hashed at first use* needs a new format. Members here had their state 1.2 to 2.6 s after they listened, at the median.
+
 ## The fault run
 
 `short-chaos` ran twice on the six cores, counted from the start command, at a load average of about 100. Both missed, with three of six banks back after 10.7 to 12.4 s. The members had their seats after 5 to 6 s.
