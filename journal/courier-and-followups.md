@@ -32,7 +32,7 @@ Finding a payment takes several rounds of reads, each of which depends on the la
 |---|---|
 | A state for each read | Many states, which share one growing bag of fields. It is the old chain with names, and was not built |
 | Read all that might be needed, then decide | The reads depend on each other's answers, and most requests need two |
-| **A plain function of the facts so far** | Where it lacks a fact it stops, and runs again once that has come. The rules read from top to bottom, and the state is the `Dossier` |
+| **A plain function of the facts so far** | Where it lacks a fact it stops, and runs again once that has come. The rules read from top to bottom, and the state is the `FactSheet` |
 
 The price is that a rule runs once for each round of reads. A row of 100 claims is walked 100 times, which is 5,000 hashes. So rules run on the request's executor, and only the fetching is on the hub.
 

@@ -42,17 +42,17 @@ record ClaimRow(Return.Credit original, Return sent, long amount) {
     /// @param mark see [Return#mark]
     private record Claim(UUID id, long amount, int mark) {}
 
-    /// A rule of a [Dossier].
-    Standing standing(Dossier dossier) {
+    /// A rule of a [FactSheet].
+    Standing standing(FactSheet sheet) {
         if (amount > original.amount()) return new Denied(Obstacle.ABOVE_ORIGINAL);
         var own = new Claim(sent.id(), amount, sent.mark());
         var earlier = new ArrayList<Claim>();
         for (int place = 1; place <= MOST; place++) {
             UUID at = Ids.ofClaim(original.from().bank(), original.id(), place);
-            Optional<Stored> found = dossier.get(new Wanted.UnderOwnId(at, false));
-            if (found.isEmpty()) return behind(earlier, cancelOf(own, at), dossier);
+            Optional<Stored> found = sheet.get(new Wanted.UnderOwnId(at, false));
+            if (found.isEmpty()) return behind(earlier, cancelOf(own, at), sheet);
             Claim claim = claimIn(found.get());
-            if (own.equals(claim)) return behind(earlier, null, dossier);
+            if (own.equals(claim)) return behind(earlier, null, sheet);
             // An id pays once, so a copy with another amount cannot be paid beside this one.
             if (claim != null && !claim.id.equals(own.id)) earlier.add(claim);
         }
@@ -60,9 +60,9 @@ record ClaimRow(Return.Credit original, Return sent, long amount) {
     }
 
     /// @param toClaim null if it has its place
-    private Standing behind(List<Claim> earlier, Operation.@Nullable Cancel toClaim, Dossier dossier) {
+    private Standing behind(List<Claim> earlier, Operation.@Nullable Cancel toClaim, FactSheet sheet) {
         List<Optional<Stored>> outcomes =
-                dossier.each(earlier, claim -> dossier.get(new Wanted.UnderOwnId(claim.id, false)));
+                sheet.each(earlier, claim -> sheet.get(new Wanted.UnderOwnId(claim.id, false)));
         Set<Integer> marksOfTwins = sent.marksOfTwins();
         Predicate<Claim> isTwin = claim -> marksOfTwins.contains(claim.mark) && claim.amount == amount;
         var unsettled = new ArrayList<Claim>();

@@ -23,7 +23,7 @@ import meridian.protocol.port.Loop;
 import meridian.protocol.proof.FeedEntry;
 import meridian.protocol.proof.Receipt;
 
-/// Fetches what a [Dossier] lacks. It is called on the bank's hub, and a future fails as a [Gateway]'s read does.
+/// Fetches what a [FactSheet] lacks. It is called on the bank's hub, and a future fails as a [Gateway]'s read does.
 record FactFinder(Gateway gateway, Loop hub, CreditIndex credits, OpenOffers offers, Courier courier) {
     /// @param executor goes on after an answer, where that is too much for the gateway's loop
     @SuppressWarnings("unchecked") // Each case gives its own type.

@@ -85,8 +85,8 @@ public final class Followups {
     private <T> CompletableFuture<T> run(Function<Originals, T> rule, Executor executor, Duration timeout) {
         var result = new CompletableFuture<T>();
         research.run(new Research.Task<T>(
-                new Dossier(),
-                dossier -> rule.apply(new Originals(dossier, gateway.bank(), gateway.genesis(), gateway.agents())),
+                new FactSheet(),
+                sheet -> rule.apply(new Originals(sheet, gateway.bank(), gateway.genesis(), gateway.agents())),
                 executor,
                 () -> timeout,
                 (value, failure) -> {

@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds the payments that a bank's messages quote, by the ledger alone, so each of its gateways finds the same. The
 /// ledger knows a payment by its id, by its place, and by the short name of its `TxId`. Each of these that is quoted
-/// is looked up, and none wins over another. Its methods are rules of a [Dossier].
+/// is looked up, and none wins over another. Its methods are rules of a [FactSheet].
 ///
 /// @param view of the ledger's switches
-record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
+record Originals(FactSheet sheet, int bank, Genesis genesis, AgentView view) {
     /// Gives the legs under some ids.
     interface Source {
         /// If the first id is that of a `TxId`, it also means the payments with its short name.
@@ -53,7 +53,7 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
     /// Those that it would mean with its stamp in another zone. They are in doubt: each may have been returned by this
     /// very text, or be another day's payment.
     List<Leg> creditsInOtherZones(Original quoted) {
-        return dossier.each(quoted.inOtherZones(), this::creditsOf).stream()
+        return sheet.each(quoted.inOtherZones(), this::creditsOf).stream()
                 .flatMap(List::stream)
                 .map(leg -> leg.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS))
                 .toList();
@@ -62,7 +62,7 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
     List<Leg> legsOf(Original quoted, Source source) {
         UUID id = quoted.id();
         List<UUID> derived = quoted.derivedIds(genesis.roster());
-        List<List<Leg>> both = dossier.both(
+        List<List<Leg>> both = sheet.both(
                 () -> id != null
                         ? source.under(List.of(id), false)
                         : quoted.placeInLedger().map(place -> at(place, source)).orElse(List.of()),
@@ -113,11 +113,11 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
         Map<Integer, List<Leg>> byPayer = legs.stream()
                 .filter(leg -> leg.isPaid() && leg.isSealed() && leg.doubt() == null)
                 .collect(Collectors.groupingBy(Leg::payer));
-        return dossier.each(legs, leg -> List.of(leg).equals(byPayer.get(leg.payer())) ? checked(leg, quoted) : leg);
+        return sheet.each(legs, leg -> List.of(leg).equals(byPayer.get(leg.payer())) ? checked(leg, quoted) : leg);
     }
 
     private Leg checked(Leg paid, Original quoted) {
-        boolean isAnother = dossier.get(new Wanted.OperationAt(paid.place())) instanceof Operation.Transfer transfer
+        boolean isAnother = sheet.get(new Wanted.OperationAt(paid.place())) instanceof Operation.Transfer transfer
                 && (!IdentifierCheck.allows(quoted, transfer.id(), transfer.reference())
                         || hasAnotherTxId(paid, transfer.reference(), quoted));
         return isAnother ? paid.inDoubt(Obstacle.CONFLICTING_IDENTIFIERS) : paid;
@@ -140,7 +140,7 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
                 .filter(each -> each.isCredit() && each.payer() == credit.payer())
                 .findFirst()
                 .orElseThrow(() -> new UnavailableException("the gateway is behind the bank's feed"));
-        CreditsFound kept = dossier.get(new Wanted.InStore(0, List.of(), List.of(), List.of(), List.of(fate.ref())));
+        CreditsFound kept = sheet.get(new Wanted.InStore(0, List.of(), List.of(), List.of(), List.of(fate.ref())));
         return new Kept(
                 fate.seal(),
                 fate.isSealed() && Seal.isAccepted(fate.seal()),
@@ -159,7 +159,7 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
 
     /// The same by one id, as far as the store has read at this moment.
     List<Leg> inFeedSoFar(UUID id) {
-        return dossier.get(new Wanted.InStore(0, List.of(id), List.of(), List.of(), List.of())).fatesOf(id).stream()
+        return sheet.get(new Wanted.InStore(0, List.of(id), List.of(), List.of(), List.of())).fatesOf(id).stream()
                 .map(fate -> Leg.of(fate, bank))
                 .toList();
     }
@@ -167,7 +167,7 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
     /// For those of these keys that a payment of an earlier release has, the id of the last.
     Map<UUID, UUID> earlierPayments(List<UUID> keys) {
         List<Long> names = keys.stream().map(Seal::shortName).toList();
-        Map<Long, UUID> last = dossier.get(new Wanted.InStore(newest(), List.of(), List.of(), names, List.of()))
+        Map<Long, UUID> last = sheet.get(new Wanted.InStore(newest(), List.of(), List.of(), names, List.of()))
                 .lastOwn();
         var found = new HashMap<UUID, UUID>();
         for (UUID key : keys) {
@@ -178,7 +178,7 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
     }
 
     private CreditsFound atNewest(List<UUID> ids, List<Long> names) {
-        return dossier.get(new Wanted.InStore(newest(), ids, names, List.of(), List.of()));
+        return sheet.get(new Wanted.InStore(newest(), ids, names, List.of(), List.of()));
     }
 
     private Stream<Leg> aliased(List<Fate> fates) {
@@ -193,13 +193,13 @@ record Originals(Dossier dossier, int bank, Genesis genesis, AgentView view) {
     /// A place counts only if it is in this bank's feed.
     private List<Leg> at(Original.Place place, Source source) {
         if (place.height() > newest()) return List.of();
-        return dossier.get(new Wanted.EntryAt(place)).stream()
+        return sheet.get(new Wanted.EntryAt(place)).stream()
                 .flatMap(id -> source.under(List.of(id), false).stream())
                 .filter(leg -> leg.place().equals(place))
                 .toList();
     }
 
     private long newest() {
-        return dossier.get(new Wanted.NewestHeight());
+        return sheet.get(new Wanted.NewestHeight());
     }
 }

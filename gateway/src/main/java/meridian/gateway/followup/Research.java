@@ -16,16 +16,16 @@ import meridian.gateway.shard.Shard;
 import meridian.protocol.port.Loop;
 import org.jspecify.annotations.Nullable;
 
-/// Runs rules until their [Dossier]s have all that they read. It gathers facts on the bank's hub, and leaves the rules
-/// themselves to each request's executor, since a large request would hold the bank's payments up.
+/// Runs rules until their [FactSheet]s have all that they read. It gathers facts on the bank's hub, and leaves the
+/// rules themselves to each request's executor, since a large request would hold the bank's payments up.
 final class Research {
     /// One rule at work.
     ///
     /// @param patience gives the time for each fetch
     /// @param then hears on the hub what the rule has given, or why it has failed
     record Task<T>(
-            Dossier dossier,
-            Function<Dossier, T> rule,
+            FactSheet sheet,
+            Function<FactSheet, T> rule,
             Executor executor,
             Supplier<Duration> patience,
             BiConsumer<@Nullable T, @Nullable Throwable> then) {}
@@ -51,8 +51,8 @@ final class Research {
             @Nullable T fact,
             @Nullable Throwable failure) implements Event {
         void file() {
-            if (fact != null) round.task.dossier.file(wanted, fact);
-            else round.task.dossier.fileFailure(wanted, requireNonNull(failure));
+            if (fact != null) round.task.sheet.file(wanted, fact);
+            else round.task.sheet.fileFailure(wanted, requireNonNull(failure));
         }
     }
 
@@ -105,10 +105,10 @@ final class Research {
 
     private static <T> Event tried(Task<T> task) {
         try {
-            Optional<T> result = task.dossier.tryRule(task.rule);
+            Optional<T> result = task.sheet.tryRule(task.rule);
             return result.isPresent()
                     ? new Ended<>(task, result.get(), null)
-                    : new Lacks(task, task.dossier.takeMissing());
+                    : new Lacks(task, task.sheet.takeMissing());
         } catch (RuntimeException e) {
             return new Ended<>(task, null, e);
         }

@@ -17,7 +17,7 @@ import meridian.gateway.iso.Stored;
 import meridian.gateway.iso.Translator;
 import org.jspecify.annotations.Nullable;
 
-/// Finds the credit that a return means, and whatever stops it short of its claim. It is a rule of a [Dossier], and
+/// Finds the credit that a return means, and whatever stops it short of its claim. It is a rule of a [FactSheet], and
 /// serves one run of that.
 final class ReturnFit {
     sealed interface Finding {}
@@ -41,7 +41,7 @@ final class ReturnFit {
             implements Finding {}
 
     private final Originals originals;
-    private final Dossier dossier;
+    private final FactSheet sheet;
     private final Translator translator;
     private final Map<Leg, Originals.Kept> offers = new HashMap<>();
     private Return sent;
@@ -52,7 +52,7 @@ final class ReturnFit {
         this.sent = sent;
         this.originals = originals;
         this.translator = translator;
-        dossier = originals.dossier();
+        sheet = originals.sheet();
     }
 
     static Finding of(Return sent, Originals originals, Translator translator) {
@@ -62,7 +62,7 @@ final class ReturnFit {
     private Finding find() {
         Original quoted = sent.original();
         List<List<Leg>> found =
-                dossier.both(() -> originals.creditsOf(quoted), () -> originals.creditsInOtherZones(quoted));
+                sheet.both(() -> originals.creditsOf(quoted), () -> originals.creditsInOtherZones(quoted));
         credits = found.getFirst().isEmpty() ? found.getLast() : found.getFirst();
         List<UUID> ofOtherDays = idsFor(found.getLast());
         lookUpOffers();
@@ -95,7 +95,7 @@ final class ReturnFit {
         List<Leg> sealed = credits.stream()
                 .filter(each -> each.doubt() == null && each.isSealed())
                 .toList();
-        List<Originals.Kept> kept = dossier.each(sealed, originals::recordOf);
+        List<Originals.Kept> kept = sheet.each(sealed, originals::recordOf);
         for (int i = 0; i < sealed.size(); i++) offers.put(sealed.get(i), kept.get(i));
     }
 
@@ -103,7 +103,7 @@ final class ReturnFit {
     /// ends with is used.
     private boolean followItsId() {
         if (credits.isEmpty()) return false;
-        Optional<Stored> used = dossier.get(new Wanted.UnderOwnId(sent.id(), true));
+        Optional<Stored> used = sheet.get(new Wanted.UnderOwnId(sent.id(), true));
         if (used.isEmpty()) return false;
         UUID id = requireNonNullElse(used.get().pointsTo(), used.get().id());
         credits = credits.stream()
@@ -150,11 +150,11 @@ final class ReturnFit {
 
     /// What keeps a new return from claiming the one credit that fits it.
     private @Nullable Obstacle doubtAbout(Leg paid, List<UUID> ofOtherDays) {
-        if (dossier.each(ofOtherDays, id -> dossier.get(new Wanted.UnderOwnId(id, true))).stream()
+        if (sheet.each(ofOtherDays, id -> sheet.get(new Wanted.UnderOwnId(id, true))).stream()
                 .anyMatch(Optional::isPresent)) return Obstacle.CONFLICTING_IDENTIFIERS;
         Originals.Kept kept = originals.recordOf(paid);
         Obstacle doubt = sent.doubtAbout(paid.credit(), kept.seal(), kept.offer(), translator);
         if (doubt != null) return doubt;
-        return dossier.get(new Wanted.HasRoom(paid.credit().from().bank())) ? null : Obstacle.TOO_MANY_MESSAGES;
+        return sheet.get(new Wanted.HasRoom(paid.credit().from().bank())) ? null : Obstacle.TOO_MANY_MESSAGES;
     }
 }

@@ -37,7 +37,7 @@ final class ReturnsCall {
     private final class Part {
         final ReturnMachine machine;
         final byte[] cutting;
-        final Dossier dossier = new Dossier();
+        final FactSheet sheet = new FactSheet();
         ReturnMachine.State state = new ReturnMachine.Queued();
 
         /// The next return of the same payment, until it has begun.
@@ -118,19 +118,19 @@ final class ReturnsCall {
         Return text = part.machine.text();
         switch (effect) {
             case ReturnMachine.Find _ -> {
-                var originals = new Originals(part.dossier, gateway.bank(), gateway.genesis(), gateway.agents());
+                var originals = new Originals(part.sheet, gateway.bank(), gateway.genesis(), gateway.agents());
                 research(part, _ -> ReturnFit.of(text, originals, translator), ReturnMachine.Found::new);
             }
             case ReturnMachine.Rank(ClaimRow row) -> research(part, row::standing, ReturnMachine.Ranked::new);
             case ReturnMachine.Write(Operation.Cancel cancel) -> {
-                part.dossier.forgetUnusedIds();
+                part.sheet.forgetUnusedIds();
                 await(
                         part,
                         () -> means.finder.calls(caller.executor(), timeLeft()).certified(List.of(cancel)),
                         _ -> new ReturnMachine.GoOn());
             }
             case ReturnMachine.Pause _ -> {
-                part.dossier.forgetUnusedIds();
+                part.sheet.forgetUnusedIds();
                 means.hub.after(PAUSE, () -> take(part, new ReturnMachine.GoOn()));
             }
             case ReturnMachine.Settle(Instruction instruction, UUID original) ->
@@ -162,9 +162,9 @@ final class ReturnsCall {
                 new BankPayer.Caller(caller.await(), timeLeft(), caller.executor()));
     }
 
-    private <T> void research(Part part, Function<Dossier, T> rule, Function<T, Event> event) {
+    private <T> void research(Part part, Function<FactSheet, T> rule, Function<T, Event> event) {
         means.research.run(new Research.Task<>(
-                part.dossier,
+                part.sheet,
                 rule,
                 caller.executor(),
                 this::timeLeft,

@@ -25,7 +25,7 @@ import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
 /// Gathers every [Leg] that a request for a status may mean, settled or on offer. It gives a final status only if one
-/// is left that agrees with all that the request says. Its methods are rules of a [Dossier].
+/// is left that agrees with all that the request says. Its methods are rules of a [FactSheet].
 final class StatusSearch {
     /// Pending: what has these identifiers and no UETR is rejected. A copy with a UETR has them too, and can be paid.
     private static final String REJECTED_WITHOUT_UETR = "rejected_without_uetr";
@@ -36,7 +36,7 @@ final class StatusSearch {
     private final Statuses question;
     private final StatusRequest request;
     private final Originals originals;
-    private final Dossier dossier;
+    private final FactSheet sheet;
     private final Translator translator;
     private final Original subject;
     private final @Nullable UUID id;
@@ -50,7 +50,7 @@ final class StatusSearch {
         id = question.idOf(subject);
         request = question.request();
         originals = question.originals();
-        dossier = originals.dossier();
+        sheet = originals.sheet();
         translator = question.translator();
         bank = originals.bank();
     }
@@ -59,7 +59,7 @@ final class StatusSearch {
     Optional<Pacs002.Entry> answer() {
         UUID aside = request.announcementId();
         List<List<Leg>> both =
-                dossier.both(() -> withOpenOffers(legs()), () -> ownUnder(aside == null ? List.of() : List.of(aside)));
+                sheet.both(() -> withOpenOffers(legs()), () -> ownUnder(aside == null ? List.of() : List.of(aside)));
         return answer(both.getFirst(), both.getLast());
     }
 
@@ -68,7 +68,7 @@ final class StatusSearch {
     }
 
     private List<Leg> settledUnder(List<UUID> ids, boolean isTxId) {
-        List<List<Leg>> both = dossier.both(
+        List<List<Leg>> both = sheet.both(
                 () -> ownUnder(ids),
                 () -> sides.mayBeOthers() || isTxId ? withOwnLookedUp(originals.inFeed(ids, isTxId)) : List.of());
         return between(both.stream().flatMap(List::stream));
@@ -79,7 +79,7 @@ final class StatusSearch {
         if (!sides.mayBeOwn()) return List.of();
         try {
             for (UUID each : ids) {
-                Stored own = dossier.get(new Wanted.UnderOwnId(each, true)).orElse(null);
+                Stored own = sheet.get(new Wanted.UnderOwnId(each, true)).orElse(null);
                 if (own != null) return List.of(Leg.of(own, verdictOf(own), bank));
             }
             return List.of();
@@ -94,7 +94,7 @@ final class StatusSearch {
         boolean hasMessage = own.outcome().isApplied()
                 && own.operation() instanceof Operation.Transfer paid
                 && IdentifierCheck.announcesMessage(paid.reference());
-        return hasMessage && !dossier.get(new Wanted.IsKept(own.id()))
+        return hasMessage && !sheet.get(new Wanted.IsKept(own.id()))
                 ? Verdict.pending(Settlement.NOT_SAVED)
                 : StatusRequest.verdictOf(own, question.keys());
     }
@@ -104,7 +104,7 @@ final class StatusSearch {
         List<Leg> own = inFeed.stream()
                 .filter(leg -> leg.payer() == bank && leg.doubt() == null)
                 .toList();
-        List<List<Leg>> lookedUp = dossier.each(own, leg -> ownUnder(List.of(leg.id())));
+        List<List<Leg>> lookedUp = sheet.each(own, leg -> ownUnder(List.of(leg.id())));
         return Leg.distinct(Stream.concat(lookedUp.reversed().stream().flatMap(List::stream), inFeed.stream()));
     }
 
@@ -114,7 +114,7 @@ final class StatusSearch {
         if (id == null || subject.placeInLedger().isPresent()) return settled;
         boolean isInDoubt =
                 sides.mayBeOthers() && settled.size() == 1 && settled.getFirst().payee() < 0;
-        List<Leg> open = dossier.get(new Wanted.OnOffer(id, isInDoubt));
+        List<Leg> open = sheet.get(new Wanted.OnOffer(id, isInDoubt));
         // One may have ended meanwhile.
         List<Leg> ended = sides.mayBeOthers() ? originals.inFeedSoFar(id) : List.of();
         return between(Stream.of(settled, open, ended).flatMap(List::stream));

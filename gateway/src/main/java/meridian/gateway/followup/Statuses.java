@@ -19,7 +19,7 @@ import meridian.gateway.iso.Translator;
 import meridian.protocol.operation.Operation;
 import org.jspecify.annotations.Nullable;
 
-/// Answers one transaction of a bank's pacs.028, as a rule of a [Dossier].
+/// Answers one transaction of a bank's pacs.028, as a rule of a [FactSheet].
 record Statuses(StatusRequest request, Originals originals, Translator translator, SaltKeys keys) {
     /// Pending: it asks about a message that moves no money, such as a recall.
     static final String NOT_A_PAYMENT = "not_a_payment";
@@ -68,7 +68,7 @@ record Statuses(StatusRequest request, Originals originals, Translator translato
         if (!leg.hasDerivedId() || !leg.isSealed()) return Optional.empty();
         var unsure = Optional.of(request.pending(leg.id(), Settlement.CONTENT_NOT_COMPARED));
         if (!leg.isPaid()) return unsure;
-        if (!(originals.dossier().get(new Wanted.OperationAt(leg.place())) instanceof Operation.Transfer paid))
+        if (!(originals.sheet().get(new Wanted.OperationAt(leg.place())) instanceof Operation.Transfer paid))
             return Optional.empty();
         if (IdentifierCheck.isOfReturn(paid.reference())) return about(request.returnUnder(leg.id()), sides);
         return !paid.reference().isLongSeal() && Seal.isAccepted(paid.reference()) ? unsure : Optional.empty();

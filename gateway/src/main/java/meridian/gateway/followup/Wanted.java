@@ -9,7 +9,7 @@ import meridian.gateway.letter.Ticket;
 import meridian.gateway.store.CreditsFound;
 import meridian.protocol.operation.Operation;
 
-/// A fact that a [Dossier] can lack. [FactFinder] fetches each.
+/// A fact that a [FactSheet] can lack. [FactFinder] fetches each.
 ///
 /// @param <T> the answer
 sealed interface Wanted<T> {

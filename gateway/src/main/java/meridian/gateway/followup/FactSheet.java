@@ -12,11 +12,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 /// The facts that one return or status request has gathered.
 ///
-/// Its rules are plain functions of a dossier. Where one reads a fact that is missing, it stops, and is run again from
-/// its start once that has come: see [Research]. So such a function must change nothing. One thread uses a dossier at
-/// a time.
+/// Its rules are plain functions of a sheet. Where one reads a fact that is missing, it stops, and is run again from
+/// its start once that has come: see [Research]. So such a function must change nothing. One thread uses a sheet at a
+/// time.
 
-final class Dossier {
+final class FactSheet {
     /// Stops a rule that lacks a fact.
     private static final class Missing extends RuntimeException {
         Missing() {
@@ -30,7 +30,7 @@ final class Dossier {
     private final SequencedSet<Wanted<?>> missing = new LinkedHashSet<>();
 
     /// Empty if the rule lacks some facts, which [#takeMissing] then gives.
-    <T> Optional<T> tryRule(Function<Dossier, T> rule) {
+    <T> Optional<T> tryRule(Function<FactSheet, T> rule) {
         try {
             return Optional.of(rule.apply(this));
         } catch (Missing _) {
