@@ -42,6 +42,8 @@ public final class Headroom {
         private long sinceNanos;
         private boolean isWaiting;
         private long ownWaitNanos = -1;
+        private long dueBackNanos;
+        private boolean isAway;
         private boolean isAlone;
         private boolean hasEnded;
 
@@ -63,16 +65,19 @@ public final class Headroom {
         }
 
         /// From now on it waits for others, who may take long for reasons of their own. So it makes nothing late, and
-        /// counts only while other work is.
+        /// counts only while other work is, and only for as long as its later steps here could take.
         public void waitsForOthers() {
             synchronized (lock) {
                 if (hasEnded || !isWaiting || isWithOthers()) return;
                 long now = clock.getAsLong();
+                stopWaiting();
                 ownWaitNanos = now - sinceNanos;
                 lateUntilNanos = ownWaitNanos > bounds.patienceNanos() ? now + LATER_STEPS * ownWaitNanos : now;
                 if (whole != null) whole.lateUntilNanos = lateUntilNanos;
-                stopWaiting();
                 leaveWithOthers(cost);
+                dueBackNanos = now + Math.max(bounds.horizonNanos(), LATER_STEPS * (unseenNanos + ownWaitNanos));
+                dueBack.add(this);
+                if (whole != null) whole.dueBack.add(this);
             }
         }
 
@@ -115,8 +120,16 @@ public final class Headroom {
             hasEnded = true;
             hold(-cost);
             if (isWithOthers()) leaveWithOthers(-cost);
-            else stopWaiting();
+            if (isAway) countAsAway(-cost);
+            stopWaiting();
             return true;
+        }
+
+        /// It is with somebody who thinks long or is down, and takes nothing of this process meanwhile.
+        private void stayAway() {
+            stopWaiting();
+            isAway = true;
+            countAsAway(cost);
         }
 
         private boolean isWithOthers() {
@@ -124,8 +137,8 @@ public final class Headroom {
         }
 
         private void stopWaiting() {
-            waiting.remove(this);
-            if (whole != null) whole.waiting.remove(this);
+            (isWithOthers() ? dueBack : waiting).remove(this);
+            if (whole != null) (isWithOthers() ? whole.dueBack : whole.waiting).remove(this);
         }
     }
 
@@ -134,9 +147,12 @@ public final class Headroom {
     private final @Nullable Headroom whole;
     private final Object lock;
     private final SequencedSet<Permit> waiting = new LinkedHashSet<>();
+    private final SequencedSet<Permit> dueBack = new LinkedHashSet<>();
     private long open;
     /// Of what is open.
     private long withOthers;
+    /// Of that.
+    private long away;
 
     private long unseenNanos;
     private int parts;
@@ -270,7 +286,9 @@ public final class Headroom {
 
     private long load(boolean isLate, long now) {
         double unseen = unseenNanos == 0 ? 0 : faded(rate, bounds.horizonNanos(), now) * unseenNanos / SECOND;
-        return (isLate ? open : open - withOthers) + (long) unseen;
+        while (!dueBack.isEmpty() && now - dueBack.getFirst().dueBackNanos >= 0)
+            dueBack.getFirst().stayAway();
+        return open - (isLate ? away : withOthers) + (long) unseen;
     }
 
     private long calmRoom(long now) {
@@ -322,6 +340,11 @@ public final class Headroom {
     private void leaveWithOthers(long cost) {
         withOthers += cost;
         if (whole != null) whole.withOthers += cost;
+    }
+
+    private void countAsAway(long cost) {
+        away += cost;
+        if (whole != null) whole.away += cost;
     }
 
     private void hold(long cost) {

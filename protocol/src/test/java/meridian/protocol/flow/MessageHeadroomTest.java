@@ -94,11 +94,24 @@ class MessageHeadroomTest {
     }
 
     @Test
+    void offersThatHangAtAPayeeTakeNoRoomInAnOverload() {
+        for (int i = 0; i < 2000; i++) room.begin(Bounds.OFFER_COST).waitsForOthers();
+        int total = 0;
+        for (int i = 0; i < 200; i++) {
+            if (i == 100) total = 0;
+            run(60, 3, 0);
+            run(40, 3, 3);
+            total += served;
+        }
+        assertTrue(total > 11_000, total + " served");
+    }
+
+    @Test
     void aPauseRefusesNothingAndNeitherDoPayeesThatThinkLong() {
         for (int i = 0; i < 50_000; i++) room.begin(Bounds.OFFER_COST).waitsForOthers();
         run(1000, 1, 3);
         assertEquals(0, refused);
-        run(50, 1, 0);
+        run(250, 1, 0);
         assertEquals(0, refused);
         run(1000, 1, 3);
         assertEquals(0, refused);

@@ -48,10 +48,11 @@ final class Exchange {
         this.maxBodyBytes = maxBodyBytes;
     }
 
+    /// @param freeNanos how long ago its connection's last answer left. Until then it may have waited for that answer
     /// @throws HttpError if it is a write, and would wait too long
-    void passDoor(Channel channel, long announcedBytes) {
+    void passDoor(Channel channel, long announcedBytes, long freeNanos) {
         if (request.work().isWrite())
-            pass = party.door().enter(request, announcedBytes, Departure.unreadNanos(channel));
+            pass = party.door().enter(request, announcedBytes, Math.min(freeNanos, Departure.unreadNanos(channel)));
     }
 
     /// The server is holding its body back.

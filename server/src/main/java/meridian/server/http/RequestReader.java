@@ -13,6 +13,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private boolean holdsBackTheNext;
     private int pauses;
     private long workingSinceNanos;
+    private OptionalLong answeredNanos = OptionalLong.empty();
 
     /// Who is charged for `heldBytes`.
     private Party holder;
@@ -204,7 +206,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         current = new Exchange(request, handler, party, limits.bodyBytes());
         long length = HttpUtil.getContentLength(head, 0L);
         current.makeRoom(length);
-        current.passDoor(channel, HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length);
+        long freeNanos = answeredNanos.isEmpty() ? Long.MAX_VALUE : System.nanoTime() - answeredNanos.getAsLong();
+        current.passDoor(channel, HttpUtil.isTransferEncodingChunked(head) ? Door.CHUNKED : length, freeNanos);
         if (isKnown) current.chargeOverhead();
         else countUncharged();
         holdsBackTheNext |= current.isCostly();
@@ -290,7 +293,9 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void answerLeft() {
-        deadline.restart(System.nanoTime());
+        long now = System.nanoTime();
+        answeredNanos = OptionalLong.of(now);
+        deadline.restart(now);
         if (decoder.isPaused()) IoThreads.execute(channel.eventLoop(), this::resumeIfFree);
     }
 

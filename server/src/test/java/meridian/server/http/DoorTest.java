@@ -59,6 +59,11 @@ class DoorTest {
                 case "pay" -> Handler.immediate(this::pay);
                 case "sort" ->
                     Handler.immediate(request -> Response.text(200, "text/plain", "" + request.isOverloaded()));
+                case "take" ->
+                    Handler.immediate(request -> {
+                        request.takenAt(CompletableFuture.completedFuture(null));
+                        return Response.text(200, "text/plain", "" + request.isOverloaded());
+                    });
                 case "page" -> Handler.costly(Handler.immediate(_ -> Response.stream("text/plain", this::endless)));
                 case "busy" -> Handler.immediate(this::spin);
                 default ->
@@ -234,6 +239,22 @@ class DoorTest {
         }
         assertTrue(refused > 0);
         assertEquals(40 * 12, refused + order.size());
+    }
+
+    /// A connection's 129th request is not read until an answer has left.
+    @Test
+    void aWaitBehindItsOwnConnectionsCallsIsNoOverload() throws Exception {
+        Wire wire = connect();
+        wire.send(request("POST /WRITE_OR_REPLY/wait", "good", 0).repeat(128)
+                + request("POST /WRITE_OR_REPLY/sort", "good", 0));
+        started.acquire(128);
+        Wire busy = connect();
+        for (long start = System.nanoTime(); System.nanoTime() - start < 2 * Bounds.STALL_NANOS; )
+            assertEquals("false", busy.call(request("POST /WRITE_OR_REPLY/take", "good", 20_000)).body());
+
+        gate.complete(OK);
+        for (int i = 0; i < 128; i++) assertEquals(200, wire.answer().status());
+        assertEquals("false", wire.answer().body());
     }
 
     private Wire backlogOf(String request) throws Exception {
