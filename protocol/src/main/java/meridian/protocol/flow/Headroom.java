@@ -318,11 +318,12 @@ public final class Headroom {
         peakRate = Math.max(rate, faded(peakRate, PEAK_MEMORY_NANOS, now));
         wasPrompt = unseenNanos + waitedNanos < horizonNanos();
         meanWaitNanos += (unseenNanos + waitedNanos - meanWaitNanos) / WAITS_IN_THE_MEAN;
-        watchThePile(Math.min(now - finishedNanos, LONGEST_GAP_NANOS), now);
+        if (whole == null) watchThePile(Math.min(now - finishedNanos, LONGEST_GAP_NANOS), now);
         finishedNanos = now;
     }
 
     /// The best recent rate may be one that it no longer has. What a stall has left is late too, but that pile shrinks.
+    /// A part leaves this to its whole, or a slow ledger would hold it to the part's few calls at a time.
     private void watchThePile(long gapNanos, long now) {
         boolean isLate = meanWaitNanos > Bounds.STALL_NANOS / 2;
         lateForNanos += gapNanos;

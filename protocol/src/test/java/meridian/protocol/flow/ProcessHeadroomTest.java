@@ -84,6 +84,14 @@ class ProcessHeadroomTest {
     }
 
     @Test
+    void aLightLoadIsNotRefusedBecauseTheLedgerTakesSeconds() {
+        busyParties = 1;
+        cost = 1;
+        leastWaitMs = 2000;
+        assertEquals(0, run(10_000, 1, 10).refused);
+    }
+
+    @Test
     void ofManyFilesAtOnceAColdServerBeginsOne() {
         assertEquals(1, filesBegun());
         assertEquals(0, run(10_000, 1, 2).refused);

@@ -250,7 +250,10 @@ class DoorTest {
         started.acquire(128);
         Wire busy = connect();
         for (long start = System.nanoTime(); System.nanoTime() - start < 2 * Bounds.STALL_NANOS; )
-            assertEquals("false", busy.call(request("POST /WRITE_OR_REPLY/take", "good", 20_000)).body());
+            assertEquals(
+                    "false",
+                    busy.call(request("POST /WRITE_OR_REPLY/take", "good", 20_000))
+                            .body());
 
         gate.complete(OK);
         for (int i = 0; i < 128; i++) assertEquals(200, wire.answer().status());
