@@ -3,6 +3,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from decimal import Decimal
 from xml.etree import ElementTree
 
 
@@ -20,6 +21,10 @@ def bank_of(account: str) -> str:
 
 def decimal(cents: int) -> str:
     return f"{cents // 100}.{cents % 100:02}"
+
+
+def cents_of(amount: str) -> int:
+    return int(Decimal(amount) * 100)
 
 
 def element(name: str, text: str) -> str:
@@ -67,6 +72,7 @@ class Status:
     place: str  # height/index, if it is certified
     reason: str
     similar_at: str = ""  # height/index of the payment that it may be a copy of
+    cause: str = ""  # The code of a rejection.
 
 
 def statuses(report: bytes) -> list[Status]:
@@ -76,5 +82,6 @@ def statuses(report: bytes) -> list[Status]:
     def similar_at(status: ElementTree.Element) -> str:
         return "".join(re.findall(r"has paid this amount at (\d+/\d+)", " ".join(status.itertext())))
 
-    return [Status(text(status, "TxSts"), text(status, "StsId"), text(status, "ClrSysRef"), text(status, "AddtlInf"), similar_at(status))
+    return [Status(text(status, "TxSts"), text(status, "StsId"), text(status, "ClrSysRef"), text(status, "AddtlInf"), similar_at(status),
+                   text(status, "Cd"))
             for status in ElementTree.fromstring(report).iterfind(".//{*}TxInfAndSts")]

@@ -1,0 +1,97 @@
+"""A ledger on this machine, each of whose processes runs this build or the previous release."""
+import csv
+import os
+import signal
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+from banks import require
+from loaded_cluster import Deployment, wait_for
+from mixed_load import Door
+from pacs008 import cents_of
+from releases import Build
+
+from .record import CASES, Row
+
+BANKS = 6
+SIZE = ("--cores", 4, "--standbys", 2, "--watchers", 0, "--banks", BANKS, "--gateways", 2, "--spare-gateways", "--accounts", 3 * CASES * BANKS)
+HEALING_S = 120
+
+
+@dataclass(frozen=True)
+class Address:
+    bank: str
+    process: str
+    door: Door
+
+
+class Fleet:
+    def __init__(self, folder: Path, base_port: int, founder: Build) -> None:
+        self.folder = folder
+        self.run(founder, "up", *SIZE, "--base-port", base_port)
+        self.cluster = cluster = Deployment(folder)
+        self.addresses: dict[str, list[Address]] = {}
+        for entry in cluster.gateways + cluster.spares:
+            self.addresses.setdefault(entry["bank"], []).append(Address(entry["bank"], entry["name"], Door(entry["url"], entry["token"])))
+        self.nodes: list[str] = list(cluster.nodes)
+        self.gateways = sorted({address.process for address in self.all_addresses()})
+        self.builds = dict.fromkeys(self.nodes + self.gateways, founder)
+        self.found_dead: list[str] = []
+        self.starting = threading.Lock()
+
+    def run(self, build: Build, *words: object) -> str:
+        result = build.attempt(*words, "--dir", self.folder)
+        require(result.returncode == 0, f"the {build.name} build's {' '.join(map(str, words))}: {result.stderr}")
+        return result.stdout
+
+    def all_addresses(self) -> list[Address]:
+        return [address for twins in self.addresses.values() for address in twins]
+
+    def command_of(self, name: str) -> str:
+        """Empty unless it runs."""
+        try:
+            command = Path("/proc", self.cluster.pid(name).split()[0], "cmdline").read_text()
+        except OSError:
+            return ""
+        return command if str(self.folder) in command else ""
+
+    def signal(self, name: str, number: int) -> None:
+        if self.command_of(name):
+            os.kill(int(self.cluster.pid(name).split()[0]), number)
+        else:
+            self.found_dead.append(name)
+
+    def stop(self, name: str, number: int) -> None:
+        self.signal(name, number)
+        require(wait_for(lambda: not self.command_of(name)), f"{name} does not end")
+
+    def start(self, name: str, build: Build) -> None:
+        with self.starting:
+            self.builds[name] = build
+            self.run(build, "start", name)
+        require(str(build.home / "dist") in self.command_of(name), f"{name} does not run the {build.name} build")
+
+    def with_role(self, role: str) -> list[str]:
+        return [name for name in self.nodes if (self.cluster.status(name) or {}).get("role") == role]
+
+    def leader(self) -> str:
+        said = ((self.cluster.status(name) or {}).get("leader") for name in self.nodes)
+        return next((str(name) for name in said if name in self.nodes), self.nodes[0])
+
+    def writer_and_spare(self, bank: str) -> list[str]:
+        writer = self.cluster.writer_of(bank)
+        return sorted((address.process for address in self.addresses[bank]), key=lambda name: name != writer)
+
+    def await_service(self) -> bool:
+        return bool(wait_for(lambda: all(each.door.ask("GET", "/health/" + each.bank)[0] == 200 for each in self.all_addresses()), HEALING_S))
+
+    def applied_transfers(self, build: Build) -> list[Row]:
+        rows = csv.DictReader(self.run(build, "export", "transfers").splitlines())
+        return [Row(f"{row['height']}/{row['index']}", row["id"].replace("-", ""), row["from"], row["to"], cents_of(row["amount"]))
+                for row in rows if row["status"] == "applied"]
+
+    def close(self) -> None:
+        for name in self.builds:
+            if self.command_of(name):
+                self.stop(name, signal.SIGKILL)
