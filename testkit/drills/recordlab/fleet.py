@@ -87,7 +87,7 @@ class Fleet:
         return bool(wait_for(lambda: all(each.door.ask("GET", "/health/" + each.bank)[0] == 200 for each in self.all_addresses()), HEALING_S))
 
     def applied_transfers(self, build: Build) -> list[Row]:
-        rows = csv.DictReader(self.run(build, "export", "transfers").splitlines())
+        rows = csv.DictReader(self.run(build, "export", "transfers", "--node", self.leader()).splitlines())
         return [Row(f"{row['height']}/{row['index']}", row["id"].replace("-", ""), row["from"], row["to"], cents_of(row["amount"]))
                 for row in rows if row["status"] == "applied"]
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import meridian.client.Turn;
+import meridian.gateway.iso.LedgerCalls;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps the order of transactions that are paid unasked. They are submitted together once none is still looking, and
@@ -20,7 +21,8 @@ final class OrderedFile {
     private int mayWrite;
     private boolean hasSubmitted;
 
-    /// Why one could not look at its ids. Nothing of the file is submitted then, since the others would overtake it.
+    /// Why one could not find out whether it is to be paid. A resend may pay it, so nothing new of the file is
+    /// submitted, and the file's turn does not pass.
     private @Nullable Throwable failure;
 
     OrderedFile(CallPart part, @Nullable Turn turn) {
@@ -35,8 +37,9 @@ final class OrderedFile {
         if (payment.state instanceof PaymentState.Submitted) ready.add(payment);
         if (payment.state instanceof PaymentState.Behind) behind.add(payment);
         if (hasSubmitted) return;
-        boolean wasLooking = from instanceof PaymentState.Glancing || from instanceof PaymentState.Looking;
-        if (wasLooking && by instanceof PaymentEvent.Failed(Throwable cause)) failure = cause;
+        // An id that is open is ahead of the file already, and one that has expired would hold it up for good.
+        if (by instanceof PaymentEvent.Failed(Throwable cause)
+                && LedgerCalls.whyStillOpen(cause).isEmpty()) failure = cause;
         if (payment.state instanceof PaymentState.Broken(RuntimeException cause)) failure = cause;
     }
 
@@ -44,8 +47,7 @@ final class OrderedFile {
     void advance(LedgerErrands ledger, BiConsumer<OpenPayment, PaymentEvent> step) {
         if (ready.size() == mayWrite && (mayWrite > 0 || turn != null)) submit(ledger, step);
         if (mayWrite > 0) return;
-        for (OpenPayment each : drained(behind))
-            step.accept(each, failure == null ? new PaymentEvent.Conclude() : new PaymentEvent.Failed(failure));
+        for (OpenPayment each : drained(behind)) step.accept(each, new PaymentEvent.Conclude());
     }
 
     private void submit(LedgerErrands ledger, BiConsumer<OpenPayment, PaymentEvent> step) {
@@ -58,8 +60,13 @@ final class OrderedFile {
             ledger.submitFile(part.terms, inOrder, own, afterTurn);
             return;
         }
-        for (OpenPayment each : inOrder) step.accept(each, new PaymentEvent.Failed(failure));
-        afterTurn.run();
+        var resent = new ArrayList<OpenPayment>();
+        for (OpenPayment each : inOrder) {
+            if (each.machine.isResent()) resent.add(each);
+            else step.accept(each, new PaymentEvent.Failed(failure));
+        }
+        if (resent.isEmpty()) afterTurn.run();
+        else ledger.submitFile(part.terms, resent, null, afterTurn);
     }
 
     private static List<OpenPayment> drained(List<OpenPayment> some) {

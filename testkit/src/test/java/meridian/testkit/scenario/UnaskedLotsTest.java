@@ -11,11 +11,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Answer;
 import meridian.client.Await;
 import meridian.client.Status;
+import meridian.client.Turn;
 import meridian.gateway.iso.Agent;
 import meridian.gateway.iso.Decider;
 import meridian.gateway.iso.Decider.Rejecting;
@@ -31,6 +33,7 @@ import meridian.gateway.iso.legacy.Legacy;
 import meridian.gateway.payer.BankPayer;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.message.ClientMessage;
+import meridian.protocol.message.Question;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Operation;
 import meridian.testkit.simulation.Consortium;
@@ -48,10 +51,9 @@ class UnaskedLotsTest {
     /// So many that each shard has several.
     private static final int SOME = 12;
 
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(4).banks(1).start();
-    private final SimBank bank = consortium.bank(0);
-    private final SimGateway writer = bank.gateway();
+    private Consortium consortium = Simulation.withSeed(1).cores(4).banks(1).start();
+    private SimBank bank = consortium.bank(0);
+    private SimGateway writer = bank.gateway();
     private int made;
 
     UnaskedLotsTest() {
@@ -111,6 +113,70 @@ class UnaskedLotsTest {
                 transaction(bank.newId(), "M", "second", crowd),
                 fresh()));
 
+        assertAppliedInOrder(file);
+    }
+
+    @Test
+    void noRowOvertakesOneThatCouldNotBeSoughtAmongEarlierPayments() {
+        switchToVersionFour();
+        Instruction paid = fresh();
+        assertAppliedInOrder(await(pay(writer, LONG, paid)));
+        Instruction[] file = {paid, fresh(), thatIsNoCopy()};
+
+        List<Settlement> first = withNoAnswerTo(Question.Feed.class, () -> await(pay(writer, ofSeconds(2), file)));
+
+        assertAppliedInOrder(await(pay(writer, LONG, file)));
+        assertTrue(first.getFirst().answer().isApplied(), "a resend still gets its answer");
+        assertFalse(first.get(1).answer().status().isCertified(), first::toString);
+    }
+
+    @Test
+    void norDoesTheNextRequestOfItsChain() {
+        switchToVersionFour();
+        var head = new Turn(bank.newId(), null);
+        var tail = new Turn(bank.newId(), head.label());
+        Instruction first = fresh();
+        Instruction second = thatIsNoCopy();
+
+        var _ = withNoAnswerTo(Question.Feed.class, () -> {
+            var _ = pay(writer, head, ofSeconds(2), first);
+            return await(pay(writer, tail, ofSeconds(4), second));
+        });
+
+        assertAppliedInOrder(await(pay(writer, LONG, first, second)));
+    }
+
+    /// The first row's crowd has made its claim in an earlier request, which only the claim's receipt shows.
+    @Test
+    void noRowOvertakesOneThatWaitsForAReceipt() {
+        var crowd = new Instruction.Twins(false, false, 7);
+        assertAppliedInOrder(await(pay(writer, LONG, transaction(bank.newId(), "M", "first", crowd))));
+        Instruction[] file = {transaction(bank.newId(), "M", "second", crowd), fresh()};
+
+        List<Settlement> first = withNoAnswerTo(Question.class, () -> await(pay(writer, ofSeconds(2), file)));
+
+        assertAppliedInOrder(await(pay(writer, LONG, file)));
+        assertFalse(first.getFirst().answer().status().isCertified(), first::toString);
+    }
+
+    private void switchToVersionFour() {
+        consortium = Simulation.withSeed(1).rules(3).cores(4).banks(4).start();
+        bank = consortium.bank(0);
+        writer = bank.gateway();
+        Plots.switchRules(consortium, 4);
+    }
+
+    private <T> T withNoAnswerTo(Class<? extends Question> question, Supplier<T> work) {
+        var unanswered = consortium
+                .network()
+                .drop(sent -> sent.message() instanceof ClientMessage.Query query && question.isInstance(query.question()));
+        T result = work.get();
+        consortium.runFor(ofSeconds(1));
+        unanswered.end();
+        return result;
+    }
+
+    private static void assertAppliedInOrder(List<Settlement> file) {
         List<Answer> answers = file.stream().map(Settlement::answer).toList();
         answers.forEach(each -> assertEquals(Status.APPLIED, each.status()));
         assertEquals(
@@ -144,11 +210,20 @@ class UnaskedLotsTest {
         return transaction(bank.newId(), "M" + made, "T" + made, Instruction.Twins.NONE);
     }
 
+    /// It is not looked for among the payments of earlier releases.
+    private Instruction thatIsNoCopy() {
+        return transaction(bank.newId(), "M" + made + "\nNOTACOPY\nE\nT" + made, Instruction.Twins.NONE);
+    }
+
     private Instruction transaction(@Nullable UUID uetr, String messageId, String txId, Instruction.Twins twins) {
+        return transaction(uetr, messageId + "\n\nE\n" + txId, twins);
+    }
+
+    private Instruction transaction(@Nullable UUID uetr, String identifiers, Instruction.Twins twins) {
         var agent = new Agent("", bank.toString(), "");
         var content = new Hash(++made, 0, 0, 0);
         return new Instruction(
-                new Identity(uetr, messageId + "\n\nE\n" + txId, 1, agent, agent, "1970-01-01", "", false),
+                new Identity(uetr, identifiers, 1, agent, agent, "1970-01-01", "", false),
                 twins,
                 content,
                 content,
@@ -161,6 +236,10 @@ class UnaskedLotsTest {
     }
 
     private CompletableFuture<Settled> pay(SimGateway at, Duration timeout, Instruction... sent) {
+        return pay(at, null, timeout, sent);
+    }
+
+    private CompletableFuture<Settled> pay(SimGateway at, @Nullable Turn turn, Duration timeout, Instruction... sent) {
         var payers = BankPayer.payersAt(at.core());
         var decider = new Decider(payers, 0, Rejecting.ALL, Legacy.assumed(payers, 0, null));
         for (Instruction each : sent) {
@@ -173,7 +252,7 @@ class UnaskedLotsTest {
                     });
         }
         var caller = new BankPayer.Caller(Await.DEFAULT, timeout, Runnable::run);
-        return at.payerOfUnasked(KEYS).payUnasked(List.of(sent), Rejecting.ALL, null, caller);
+        return at.payerOfUnasked(KEYS).payUnasked(List.of(sent), Rejecting.ALL, turn, caller);
     }
 
     private List<Settlement> await(CompletableFuture<Settled> call) {
