@@ -77,7 +77,8 @@ class Audit:
                 self.hold("ACSC names the transfer that paid it", row and fits(row, answer.order) and row.id == answer.id, answer, row)
             elif answer.status == "RJCT":
                 paid = [row for row in self.by_id[answer.order.bank, answer.id] if fits(row, answer.order)]
-                self.hold("RJCT is certified, and never pays", answer.place and not paid, answer, *paid)
+                # Other content under a used id has no operation of its own, and so no place.
+                self.hold("RJCT is certified, and never pays", (answer.place or answer.reason == "id_reused") and not paid, answer, *paid)
                 self.hold("a rejection has its cause", self.has_cause(answer), answer, *self.payments.get(answer.order.case, []))
             elif answer.reason in ("possible_duplicate", "content_not_compared"):
                 self.hold("a copy is held only after its like has paid", self.payments.get(answer.order.case), answer)
@@ -90,9 +91,10 @@ class Audit:
         if order.kind == RETURN:
             is_too_much = sum(row.cents for row in self.returns.get(order.case, [])) + order.cents > sum(row.cents for row in paid)
             return answer.code == "DS02" or (answer.code == "AM09" and is_too_much)
+        if answer.reason == "id_reused":
+            return any(other.bank == order.bank and other != order for other in self.orders[order.case] if other.kind != RETURN)
         if answer.code == "AM05":
-            has_other_content = any(other.bank == order.bank and other.cents != order.cents for other in self.orders[order.case])
-            return has_other_content or (bool(paid) and len(self.orders[order.case]) > 1)
+            return any(other != order and fits(row, other) for row in paid for other in self.orders[order.case])
         return answer.code in LAPSES or (answer.code, order.policy) == ("AC06", "reject") or (answer.code == "AM04" and order.cents > OPENING_CENTS)
 
     def check_consent(self) -> None:
@@ -137,7 +139,7 @@ class Audit:
             return
         paid = [row for row in self.by_id[offer.payer, offer.id] if row.cents == offer.cents]
         self.hold("nothing pays that the payee has heard rejected", not paid, outcome, *paid)
-        others = [each for each in self.codes[offer.payer, offer.id, offer.cents] if (each.code, each.place) != (outcome.code, outcome.place)]
+        others = [each for each in self.codes[offer.payer, offer.id, offer.cents] if each.code != outcome.code or each.place not in ("", outcome.place)]
         self.hold("both banks hear one rejection", not others, outcome, *others[:1])
 
     def check_delivery(self) -> None:

@@ -135,7 +135,8 @@ final class OwedOutcomes {
         return held >= MOST_HELD || room.isFull();
     }
 
-    /// A rejection is held however many there are, since the feed does not show it.
+    /// A rejection is held however many there are, since the feed does not show it. So is a credit from an earlier
+    /// page, which the feed did not show to be owed. Gaps thus stay in the feed's order.
     void add(Delivery.Ended outcome) {
         add(outcome, false);
     }
@@ -147,12 +148,12 @@ final class OwedOutcomes {
 
     private void add(Delivery.Ended outcome, boolean isOld) {
         boolean isCredit = outcome.fate().isCredit();
-        if (isCredit && heldCredits.contains(Place.of(outcome.fate()))) return;
-        if (!isCredit || (!isFull() && (!isOld || retold < MOST_RETOLD))) {
+        Place place = Place.of(outcome.fate());
+        if (isCredit && heldCredits.contains(place)) return;
+        if (!isCredit || place.isBefore(unread) || (!isFull() && (!isOld || retold < MOST_RETOLD))) {
             hold(outcome, isOld);
             isLastGapOpen &= !isCredit;
         } else {
-            Place place = Place.of(outcome.fate());
             boolean joins = !gaps.isEmpty() && (isLastGapOpen || gaps.size() >= MOST_GAPS);
             gaps.add(new Gap(joins ? gaps.removeLast().from : place, new Place(place.height, place.index + 1)));
             isLastGapOpen = true;

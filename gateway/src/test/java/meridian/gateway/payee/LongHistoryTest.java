@@ -21,10 +21,12 @@ import meridian.gateway.store.CreditIndex;
 import meridian.gateway.store.CreditPage;
 import meridian.gateway.store.Fate;
 import meridian.gateway.store.Seen;
+import meridian.gateway.store.Spool;
 import meridian.protocol.flow.Budget;
 import meridian.protocol.operation.AccountId;
 import meridian.protocol.operation.Reference;
 import meridian.protocol.port.Loop;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +79,21 @@ class LongHistoryTest {
 
         assertTrue(told.indexOf(fresh) <= 1_100, "it came after " + told.indexOf(fresh));
         assertEquals(HEIGHTS * CREDITS_OF_A_HEIGHT + 1, told.stream().distinct().count());
+    }
+
+    /// Only its message shows that a credit with a short seal is one to tell of, and that can come long after it.
+    @Test
+    void anOldCreditThatIsFoundWhileTheInboxIsFullCostsNoOtherItsOutcome() {
+        outcomes.start(2, new Spool.Mark(2, 0, 0));
+        for (int height = 2; height <= HEIGHTS; height++) {
+            creditsAt(height).forEach(credit -> outcomes.add(Delivery.Ended.of(credit.fate())));
+            outcomes.readThrough(height);
+        }
+        outcomes.add(Delivery.Ended.of(creditsAt(1).getFirst().fate()));
+
+        assertEquals(
+                (HEIGHTS - 1) * CREDITS_OF_A_HEIGHT + 1,
+                takeAll().stream().distinct().count());
     }
 
     private List<Fate> takeAll() {

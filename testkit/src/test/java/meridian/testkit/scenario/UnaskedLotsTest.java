@@ -169,7 +169,8 @@ class UnaskedLotsTest {
     private <T> T withNoAnswerTo(Class<? extends Question> question, Supplier<T> work) {
         var unanswered = consortium
                 .network()
-                .drop(sent -> sent.message() instanceof ClientMessage.Query query && question.isInstance(query.question()));
+                .drop(sent ->
+                        sent.message() instanceof ClientMessage.Query query && question.isInstance(query.question()));
         T result = work.get();
         consortium.runFor(ofSeconds(1));
         unanswered.end();
