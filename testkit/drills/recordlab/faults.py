@@ -45,7 +45,9 @@ class Faults:
         for how, whom in self.in_turn([(how, whom) for how in ("kill", "pause") for whom in ("leader", "relay", "relays")], dice):
             relays = self.fleet.with_role("standby")
             names = {"leader": [self.fleet.leader()], "relay": dice.sample(relays, min(1, len(relays))), "relays": relays}[whom]
-            self.upset(how, whom, names, dice.choice(LENGTHS_S))
+            # The former standbys may both have seats by now.
+            if names:
+                self.upset(how, whom, names, dice.choice(LENGTHS_S))
 
     def at_payees(self) -> None:
         dice = random.Random(f"payees {self.seed}")

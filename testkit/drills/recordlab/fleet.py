@@ -72,11 +72,15 @@ class Fleet:
             self.run(build, "start", name)
         require(str(build.home / "dist") in self.command_of(name), f"{name} does not run the {build.name} build")
 
+    def status(self, node: str, field: str) -> object:
+        """The first try may find its connection closed by a restart."""
+        return (self.cluster.status(node) or self.cluster.status(node) or {}).get(field)
+
     def with_role(self, role: str) -> list[str]:
-        return [name for name in self.nodes if (self.cluster.status(name) or {}).get("role") == role]
+        return [name for name in self.nodes if self.status(name, "role") == role]
 
     def leader(self) -> str:
-        said = ((self.cluster.status(name) or {}).get("leader") for name in self.nodes)
+        said = (self.status(name, "leader") for name in self.nodes)
         return next((str(name) for name in said if name in self.nodes), self.nodes[0])
 
     def writer_and_spare(self, bank: str) -> list[str]:
