@@ -7,6 +7,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import meridian.protocol.act.Attestation;
+import meridian.protocol.act.Complaint;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.roster.Roster;
 
@@ -23,9 +24,12 @@ final class Askers {
     private final SortedSet<String> unanswered = new TreeSet<>();
 
     /// Takes what has arrived, and returns whom to answer now.
-    List<Peer.Node> toAnswer(List<Attestation.Signed> received, Roster roster, long nowNanos) {
+    List<Peer.Node> toAnswer(String self, List<Attestation.Signed> received, Membership.Current now, long nowNanos) {
+        Roster roster = now.roster();
         for (Attestation.Signed signed : received) {
             Attestation asked = signed.statement();
+            if (isOnlyForSlowness(asked, now)
+                    && now.state().lostSeats(now.next()).isOnProbation(self)) continue;
             byMember.put(asked.node(), new Asked(!asked.complaints().isEmpty(), nowNanos));
             unanswered.add(asked.node());
         }
@@ -36,6 +40,17 @@ final class Askers {
         var askers = unanswered.stream().map(Peer.Node::new).toList();
         unanswered.clear();
         return askers;
+    }
+
+    /// No honest member gives a slow member's seat to a standby on probation. But a complaint names no standby, so with
+    /// its answer a liar could, and could pass the seat between two nodes that limp for ever.
+    private static boolean isOnlyForSlowness(Attestation asked, Membership.Current now) {
+        Roster roster = now.roster();
+        return !asked.complaints().isEmpty()
+                && asked.complaints().stream().allMatch(complaint -> complaint.reason() == Complaint.Reason.SLOW)
+                && !now.awaitsResize()
+                && roster.committee().members().stream()
+                        .allMatch(member -> roster.mayHoldSeat(roster.requireNode(member.name())));
     }
 
     /// If nobody complains, the one that is to leave may be among them.

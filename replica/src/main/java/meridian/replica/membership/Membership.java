@@ -406,7 +406,7 @@ public final class Membership implements Part {
         Roster roster = now.roster();
         Node node = roster.node(self);
         if (received.isEmpty() || node == null || !roster.isCandidate(node) || disk.isLogOverdue()) return;
-        List<Peer.Node> audience = askers.toAnswer(received, roster, loop.nanoTime());
+        List<Peer.Node> audience = askers.toAnswer(self, received, now, loop.nanoTime());
         List<Complaint> reasons = received.stream()
                 .flatMap(signed -> signed.statement().complaints().stream())
                 .toList();
