@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import meridian.gateway.iso.Ids;
+import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Return;
 import meridian.gateway.iso.Stored;
@@ -49,7 +50,7 @@ record ClaimRow(Return.Credit original, Return sent, long amount) {
         var earlier = new ArrayList<Claim>();
         for (int place = 1; place <= MOST; place++) {
             UUID at = Ids.ofClaim(original.from().bank(), original.id(), place);
-            Optional<Stored> found = sheet.get(new Wanted.UnderOwnId(at, false));
+            Optional<Stored> found = sheet.get(new Wanted.UnderOwnId(at, LedgerCalls.ANY_HEIGHT));
             if (found.isEmpty()) return behind(earlier, cancelOf(own, at), sheet);
             Claim claim = claimIn(found.get());
             if (own.equals(claim)) return behind(earlier, null, sheet);
@@ -62,7 +63,7 @@ record ClaimRow(Return.Credit original, Return sent, long amount) {
     /// @param toClaim null if it has its place
     private Standing behind(List<Claim> earlier, Operation.@Nullable Cancel toClaim, FactSheet sheet) {
         List<Optional<Stored>> outcomes =
-                sheet.each(earlier, claim -> sheet.get(new Wanted.UnderOwnId(claim.id, false)));
+                sheet.each(earlier, claim -> sheet.get(new Wanted.UnderOwnId(claim.id, LedgerCalls.ANY_HEIGHT)));
         Set<Integer> marksOfTwins = sent.marksOfTwins();
         Predicate<Claim> isTwin = claim -> marksOfTwins.contains(claim.mark) && claim.amount == amount;
         var unsettled = new ArrayList<Claim>();

@@ -36,8 +36,8 @@ record FactFinder(Gateway gateway, Loop hub, CreditIndex credits, OpenOffers off
             case Wanted.EntryAt(Original.Place place) -> entryAt(place, timeout);
             case Wanted.OperationAt(Original.Place place) ->
                 gateway.receiptAt(place.height(), place.index(), timeout).thenApply(Receipt::operation);
-            case Wanted.UnderOwnId(UUID id, boolean isAtNewest) ->
-                calls(executor, timeout).storedBy(id, isAtNewest ? LedgerCalls.NEWEST : LedgerCalls.ANY_HEIGHT);
+            case Wanted.UnderOwnId(UUID id, long minHeight) ->
+                calls(executor, timeout).storedBy(id, minHeight);
             case Wanted.IsKept(UUID transfer) -> new KeptMarks(gateway).isSet(transfer, timeout);
             case Wanted.OnOffer(UUID id, boolean waits) ->
                 CompletableFuture.supplyAsync(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
+import meridian.gateway.iso.LedgerCalls;
 import meridian.gateway.iso.Obstacle;
 import meridian.gateway.iso.Original;
 import meridian.gateway.iso.Return;
@@ -103,7 +104,7 @@ final class ReturnFit {
     /// ends with is used.
     private boolean followItsId() {
         if (credits.isEmpty()) return false;
-        Optional<Stored> used = sheet.get(new Wanted.UnderOwnId(sent.id(), true));
+        Optional<Stored> used = sheet.get(new Wanted.UnderOwnId(sent.id(), LedgerCalls.NEWEST));
         if (used.isEmpty()) return false;
         UUID id = requireNonNullElse(used.get().pointsTo(), used.get().id());
         credits = credits.stream()
@@ -150,7 +151,7 @@ final class ReturnFit {
 
     /// What keeps a new return from claiming the one credit that fits it.
     private @Nullable Obstacle doubtAbout(Leg paid, List<UUID> ofOtherDays) {
-        if (sheet.each(ofOtherDays, id -> sheet.get(new Wanted.UnderOwnId(id, true))).stream()
+        if (sheet.each(ofOtherDays, id -> sheet.get(new Wanted.UnderOwnId(id, LedgerCalls.NEWEST))).stream()
                 .anyMatch(Optional::isPresent)) return Obstacle.CONFLICTING_IDENTIFIERS;
         Originals.Kept kept = originals.recordOf(paid);
         Obstacle doubt = sent.doubtAbout(paid.credit(), kept.seal(), kept.offer(), translator);

@@ -76,10 +76,14 @@ final class StatusSearch {
 
     /// That of the first of these ids that is used.
     private List<Leg> ownUnder(List<UUID> ids) {
+        return ownUnder(ids, LedgerCalls.NEWEST);
+    }
+
+    private List<Leg> ownUnder(List<UUID> ids, long minHeight) {
         if (!sides.mayBeOwn()) return List.of();
         try {
             for (UUID each : ids) {
-                Stored own = sheet.get(new Wanted.UnderOwnId(each, true)).orElse(null);
+                Stored own = sheet.get(new Wanted.UnderOwnId(each, minHeight)).orElse(null);
                 if (own != null) return List.of(Leg.of(own, verdictOf(own), bank));
             }
             return List.of();
@@ -99,12 +103,14 @@ final class StatusSearch {
                 : StatusRequest.verdictOf(own, question.keys());
     }
 
-    /// The feed does not show whether a message is safe.
+    /// The feed does not show whether a message is safe. Each is read at its own height, since the sheet may have
+    /// its id as unused from a moment before.
     private List<Leg> withOwnLookedUp(List<Leg> inFeed) {
         List<Leg> own = inFeed.stream()
                 .filter(leg -> leg.payer() == bank && leg.doubt() == null)
                 .toList();
-        List<List<Leg>> lookedUp = sheet.each(own, leg -> ownUnder(List.of(leg.id())));
+        List<List<Leg>> lookedUp =
+                sheet.each(own, leg -> ownUnder(List.of(leg.id()), leg.place().height()));
         return Leg.distinct(Stream.concat(lookedUp.reversed().stream().flatMap(List::stream), inFeed.stream()));
     }
 
@@ -116,7 +122,7 @@ final class StatusSearch {
                 sides.mayBeOthers() && settled.size() == 1 && settled.getFirst().payee() < 0;
         List<Leg> open = sheet.get(new Wanted.OnOffer(id, isInDoubt));
         // One may have ended meanwhile.
-        List<Leg> ended = sides.mayBeOthers() ? originals.inFeedSoFar(id) : List.of();
+        List<Leg> ended = sides.mayBeOthers() ? withOwnLookedUp(originals.inFeedSoFar(id)) : List.of();
         return between(Stream.of(settled, open, ended).flatMap(List::stream));
     }
 

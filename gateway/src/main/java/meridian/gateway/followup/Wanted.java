@@ -27,8 +27,8 @@ sealed interface Wanted<T> {
 
     /// What one of this bank's ids holds.
     ///
-    /// @param isAtNewest whether the members must confirm that it is unused
-    record UnderOwnId(UUID id, boolean isAtNewest) implements Wanted<Optional<Stored>> {}
+    /// @param minHeight at which it must still be unused to count as that, or [LedgerCalls#NEWEST]
+    record UnderOwnId(UUID id, long minHeight) implements Wanted<Optional<Stored>> {}
 
     /// Whether the message of this bank's transfer has been on two disks.
     record IsKept(UUID transfer) implements Wanted<Boolean> {}
