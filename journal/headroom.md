@@ -38,6 +38,8 @@ An idle warm process no longer has four times a cold one's ceiling. It earns mor
 - A payee's patience of 1 s starved one that polls once a second.
 - Growth only for waits under nine tenths of the horizon starved a ledger that takes 0.9 s. The horizons were shortened in its place.
 
+Three more mistakes [were found in review](bugs/overloads-that-were-none.md).
+
 ## Measurements
 
 These are single runs on a 32-core AMD EPYC virtual machine, **before the second and third cure above.** The gateway had four cores and eight banks, and was both payer and payee. Three clusters ran side by side.
@@ -50,6 +52,6 @@ These are single runs on a 32-core AMD EPYC virtual machine, **before the second
 
 A second cluster rose from 720 to 4,320 after 32 s. It dipped to 613, and then served 1,651 to 1,924.
 
-The process was still compiling after a minute, so these runs give no capacity, and **the 80% has not been shown.** In its first 20 s it carried under 800 a second, so it rightly refused some of 1,000. `message-overload` therefore warms up for a minute. It has not been run in that form.
+The process was still compiling after a minute, so these runs give no capacity, and **the 80% has not been shown.** In its first 20 s it carried under 800 a second, so it rightly refused some of 1,000. `message-overload` therefore warms up for a minute. It judges the new process from its first second too.
 
 `quiet-bank` passed on that build: beside the flood, the p99 went from 10.1 to 12.1 ms. `overload --via http` was still writing its requests when its 200 s were up, and has no result.
