@@ -1,16 +1,21 @@
 package meridian.transport;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /// Harms each file of a folder in every way that a disk or an operator might, and has each result checked.
 public final class Harms {
@@ -74,17 +79,40 @@ public final class Harms {
         }
     }
 
-    /// As `cp -a` does, also onto a folder that exists. A copy of one that is in use is what a killed process leaves.
+    /// As `cp -a` does, also onto a folder that exists. It takes the files as they are at one moment, so a copy of a
+    /// folder that is in use is what a killed process leaves.
     public static Path copy(Path from, Path onto) throws IOException {
-        for (Path file : filesOf(from)) {
-            Files.createDirectories(requireNonNull(onto.resolve(file).getParent()));
-            try {
-                Files.copy(from.resolve(file), onto.resolve(file), REPLACE_EXISTING);
-            } catch (NoSuchFileException _) {
-                // Its user needed it no more.
-            }
+        Map<Path, byte[]> files = null;
+        while (files == null) files = readUnlessChanging(from);
+        for (Map.Entry<Path, byte[]> file : files.entrySet()) {
+            Path place = onto.resolve(file.getKey());
+            Files.createDirectories(requireNonNull(place.getParent()));
+            Files.deleteIfExists(place);
+            Files.write(place, file.getValue());
         }
         return onto;
+    }
+
+    private static @Nullable Map<Path, byte[]> readUnlessChanging(Path folder) throws IOException {
+        try {
+            List<List<Object>> before = stateOf(folder);
+            var files = new HashMap<Path, byte[]>();
+            for (Path file : filesOf(folder)) files.put(file, Files.readAllBytes(folder.resolve(file)));
+            return files.size() == before.size() && before.equals(stateOf(folder)) ? files : null;
+        } catch (UncheckedIOException | NoSuchFileException e) {
+            if (Files.notExists(folder) || !(requireNonNullElse(e.getCause(), e) instanceof NoSuchFileException))
+                throw e;
+            return null;
+        }
+    }
+
+    private static List<List<Object>> stateOf(Path folder) throws IOException {
+        var state = new ArrayList<List<Object>>();
+        for (Path file : filesOf(folder)) {
+            var now = Files.readAttributes(folder.resolve(file), BasicFileAttributes.class);
+            state.add(List.of(file, now.size(), now.lastModifiedTime()));
+        }
+        return state;
     }
 
     private void damage(Path file, byte[] bytes) {

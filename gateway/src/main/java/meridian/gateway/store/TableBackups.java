@@ -99,6 +99,8 @@ final class TableBackups {
         return backup != null;
     }
 
+    void takeInStrays() throws IOException, ObjectStoreException {}
+
     /// Gives up a restore that was cut short, and is no longer needed.
     void forgetRestore() throws IOException {
         DurableFiles.deleteTree(draft);

@@ -16,21 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import meridian.client.store.AutomaticBackups;
-import meridian.client.store.BackupOwner;
-import meridian.client.store.BackupSeries;
-import meridian.client.store.BackupSettings;
 import meridian.client.table.TableChanges;
-import meridian.client.table.TableFolder;
 import meridian.client.view.FeedReader.Position;
-import meridian.gateway.iso.SaltKeys;
 import meridian.gateway.store.Spool.Item;
 import meridian.gateway.store.Spool.Mark;
 import meridian.gateway.store.Spool.Side;
-import meridian.protocol.crypto.Ed25519;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
-import meridian.protocol.crypto.SigningDomain;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderStore;
 import org.jspecify.annotations.Nullable;
@@ -51,36 +43,10 @@ class StoreBackupsTest {
     private Hash secret = Hash.ZERO;
     private int paymentKey = 1;
 
-    /// The store of one gateway process.
-    private final class Life {
-        final TableFolder store;
-        final KeptBackups kept;
-        final TableBackups tables;
-
+    private final class Life extends StoreOfAProcess {
         Life(int place) throws IOException {
-            Path data = Files.createDirectories(dataOf(place));
-            var backups = new AutomaticBackups(
-                    new BackupSettings(FolderStore.in(objects), Duration.ofDays(1)),
-                    data,
-                    new BackupOwner(new SigningDomain(Hash.ZERO, Ed25519.SCHEME), 0, 0),
-                    Ed25519.SCHEME.signer(
-                            Sha256.of("key", out -> out.u8(paymentKey)).encoded()));
-            List<Hash> secrets = List.of(secret);
-            store = new TableFolder(data.resolve("store"));
-            kept = new KeptBackups(
-                    backups.sealed(BackupSeries.KEPT, place, () -> secrets),
-                    new FormerLetters(
-                            data.resolve("letters"), FolderStore.in(objects), "letters", new SaltKeys(secrets)),
-                    this::rows,
-                    store::mayExist,
-                    data.resolve("scratch"),
-                    () -> {});
-            tables = new TableBackups(backups.sealed(BackupSeries.TABLES, place, () -> secrets), store);
+            super(dataOf(place), place, FolderStore.in(objects), secret, paymentKey);
             lives.add(this);
-        }
-
-        KeptRows rows() {
-            return new KeptRows(store.open(), 1);
         }
 
         Life keeping(Item... items) {
@@ -106,10 +72,6 @@ class StoreBackupsTest {
             return last == null ? null : last.mark();
         }
 
-        CreditRows credits() {
-            return new CreditRows(store.open());
-        }
-
         Life reading(int height) throws Exception {
             Fate paid = credit(1, height, height);
             var changes = new TableChanges();
@@ -125,11 +87,6 @@ class StoreBackupsTest {
             var _ = store.open();
             store.salvaged().join();
             return isRestored;
-        }
-
-        void stop() {
-            kept.close();
-            store.close();
         }
     }
 

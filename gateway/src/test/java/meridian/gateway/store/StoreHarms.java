@@ -1,0 +1,94 @@
+package meridian.gateway.store;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/// Harms single files at random.
+record StoreHarms(Random random) {
+    /// Returns what it has done.
+    ///
+    /// @param others from which one of the same kind may take its place
+    String harm(Path file, List<Path> others) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        int at = random.nextInt(Math.max(1, bytes.length));
+        List<Path> alike = others.stream()
+                .filter(other -> kindOf(other).equals(kindOf(file)))
+                .toList();
+        String name = file.getFileName().toString();
+        switch (bytes.length == 0 ? 0 : random.nextInt(alike.isEmpty() ? 4 : 6)) {
+            case 0 -> {
+                Files.delete(file);
+                return name + " is deleted";
+            }
+            case 1 -> {
+                return flip(file);
+            }
+            case 2 -> {
+                Files.write(file, Arrays.copyOf(bytes, at));
+                return name + " is cut to " + at;
+            }
+            case 3 -> {
+                Arrays.fill(bytes, at, Math.min(bytes.length, at + 512), (byte) 0);
+                Files.write(file, bytes);
+                return name + " is zeroed from " + at;
+            }
+            default -> {
+                Path other = anyOf(alike);
+                Files.write(file, Files.readAllBytes(other));
+                return name + " gets the bytes of " + other;
+            }
+        }
+    }
+
+    /// In place, so that a process that has the file open sees it.
+    String flip(Path file) throws IOException {
+        if (Files.size(file) == 0) return "nothing is flipped";
+        try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+            long at = random.nextLong(Math.max(1, open.length()));
+            open.seek(at);
+            int flipped = open.read() ^ (1 << random.nextInt(Byte.SIZE));
+            open.seek(at);
+            open.write(flipped);
+            return file.getFileName() + " is flipped at " + at;
+        }
+    }
+
+    /// Each kind is as likely as any other, however few files it has.
+    Path anyOfAnyKind(List<Path> files) {
+        String kind = anyOf(files.stream().map(StoreHarms::kindOf).distinct().toList());
+        return anyOf(files.stream().filter(file -> kindOf(file).equals(kind)).toList());
+    }
+
+    <T> T anyOf(List<T> all) {
+        return all.get(random.nextInt(all.size()));
+    }
+
+    static boolean hasBytes(Path file, byte[] bytes) {
+        try {
+            return Arrays.equals(bytes, Files.readAllBytes(file));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /// None if the folder is missing. Nothing may be changing it.
+    static List<Path> filesUnder(Path folder, String pattern) throws IOException {
+        if (Files.notExists(folder)) return List.of();
+        try (Stream<Path> all = Files.walk(folder)) {
+            return all.filter(Files::isRegularFile)
+                    .filter(file -> file.getFileName().toString().matches(pattern))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    private static String kindOf(Path file) {
+        return file.getFileName().toString().replaceAll("[-0-9a-f]", "");
+    }
+}
