@@ -41,7 +41,7 @@ public final class SealedBackups {
     /// @param isOfThisPlace whether this gateway has made it, or one that had its settings
     /// @param origin and `reach` are as they were [stored][#store]
     /// @param unused since a gateway last showed that it needs it
-    public record Stored(String name, boolean isOfThisPlace, long origin, long reach, Duration unused) {}
+    public record Stored(String name, boolean isOfThisPlace, long origin, long reach, long bytes, Duration unused) {}
 
     /// Says which backups the one that was just stored makes needless.
     @FunctionalInterface
@@ -272,6 +272,6 @@ public final class SealedBackups {
     private Stored storedOf(String name, Manifest manifest) {
         var summary = (SealedSummary) manifest.summary();
         Duration unused = Duration.ofMillis(shelf.nowMillis() - manifest.timeMillis());
-        return new Stored(name, summary.place() == place, summary.origin(), summary.reach(), unused);
+        return new Stored(name, summary.place() == place, summary.origin(), summary.reach(), manifest.sizeBytes(), unused);
     }
 }

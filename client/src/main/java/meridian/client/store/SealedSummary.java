@@ -7,7 +7,7 @@ import meridian.protocol.wire.Writer;
 ///
 /// @param secret names the one that it is encrypted with
 /// @param place stands for the gateway that made it
-/// @param origin stands for the store that it is of, which a restore carries on
+/// @param origin stands for the copy of a store that it is of, under all its names
 /// @param reach how far it has got
 record SealedSummary(int bank, long secret, long place, long origin, long reach) implements BackupSummary {
     static SealedSummary read(Reader in) {

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import meridian.client.store.DiskFaults;
 import meridian.client.store.RocksLogs;
@@ -40,12 +41,15 @@ record Salvage(Path store) {
     private static final String LATE_LOG = "999999.log";
 
     private static final int ROWS_AT_ONCE = 1000;
+    private static final Set<Table> LOGGED = Set.of(Table.KEPT, Table.PARTIES);
 
     /// Call it before the store is opened. If its list of files is cut short, RocksDB deletes the tables that it has
-    /// forgotten, and reports nothing.
+    /// forgotten, and reports nothing. With the list of another copy it may do the same to a log. A lone log is spared
+    /// the second reading.
     void holdFiles() {
         try {
-            for (Path file : filesIn(store, "*.sst")) {
+            boolean mayBeMixed = filesIn(store, "{MANIFEST-*,*.log}").size() > 2;
+            for (Path file : filesIn(store, mayBeMixed ? "*.{sst,log}" : "*.sst")) {
                 Path held = placeAside("", file);
                 if (Files.notExists(held)) Files.createLink(held, file);
             }
@@ -95,13 +99,22 @@ record Salvage(Path store) {
     List<Path> bringInto(Tables next, List<Path> files, boolean takesParties) throws IOException, RocksDBException {
         var left = new ArrayList<Path>();
         for (Path file : files) {
-            var copy = new Copy(next, file.getFileName().toString().startsWith(FORMER), takesParties);
-            boolean isDone = file.toString().endsWith(".log") ? copy.ofLog(file) : copy.ofTable(file);
+            var copy = new Copy(next, LOGGED, file.getFileName().toString().startsWith(FORMER), takesParties);
+            boolean isDone = copy.of(file);
             if (copy.finish() && !next.sync().join()) throw new IOException("cannot save the rows of " + file);
             if (isDone) Files.deleteIfExists(file);
             else left.add(file);
         }
         return left;
+    }
+
+    /// Copies only the parties of another store's files, which stay. Says whether all of them could be read.
+    static boolean bringPartiesInto(Tables next, Path other) throws IOException, RocksDBException {
+        var copy = new Copy(next, Set.of(Table.PARTIES), false, true);
+        boolean isRead = true;
+        for (Path file : filesIn(other, "*.{sst,log}")) isRead &= copy.of(file);
+        if (copy.finish() && !next.sync().join()) throw new IOException("cannot save the parties of " + other);
+        return isRead;
     }
 
     void deleteIfEmpty() throws IOException {
@@ -126,19 +139,25 @@ record Salvage(Path store) {
     /// The copying of one file. Each `of` says whether another try could give no more.
     private static final class Copy {
         private final Tables next;
+        private final Set<Table> wanted;
         private final boolean isFormer;
         private boolean takesParties;
         private TableChanges rows = new TableChanges();
         private boolean hasWritten;
 
-        Copy(Tables next, boolean isFormer, boolean takesParties) {
+        Copy(Tables next, Set<Table> wanted, boolean isFormer, boolean takesParties) {
             this.next = next;
+            this.wanted = wanted;
             this.isFormer = isFormer;
             this.takesParties = takesParties;
         }
 
+        boolean of(Path file) throws IOException, RocksDBException {
+            return file.toString().endsWith(".log") ? ofLog(file) : ofTable(file);
+        }
+
         /// Only a database can read a log, and an empty one turns it into tables.
-        boolean ofLog(Path log) throws IOException, RocksDBException {
+        private boolean ofLog(Path log) throws IOException, RocksDBException {
             takesParties = true;
             Path scratch = log.resolveSibling("replay");
             DurableFiles.deleteTree(scratch);
@@ -150,7 +169,7 @@ record Salvage(Path store) {
             return isRead;
         }
 
-        boolean ofTable(Path file) throws RocksDBException {
+        private boolean ofTable(Path file) throws RocksDBException {
             try (var options = new Options();
                     var reader = new SstFileReader(options)) {
                 reader.open(file.toString());
@@ -169,7 +188,7 @@ record Salvage(Path store) {
         private @Nullable Table tableOf(SstFileReader reader) throws RocksDBException {
             if (isFormer) return Table.PARTIES;
             var table = new Table(new String(reader.getTableProperties().getColumnFamilyName(), US_ASCII));
-            return table.isLogged() ? table : null;
+            return wanted.contains(table) ? table : null;
         }
 
         /// Reading stops at a damaged block, so what lies behind it is read from the other end.

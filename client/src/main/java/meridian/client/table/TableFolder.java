@@ -34,6 +34,7 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
     private final Chores salvaging = new Chores();
     private volatile @Nullable OpenTables present;
     private volatile CompletableFuture<?> salvaged = CompletableFuture.allOf();
+    private volatile Runnable onLateRows = () -> {};
     private volatile boolean isClosed;
 
     /// @param folder whose name says whose it is
@@ -59,6 +60,11 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
     /// Completes once the parties in the files that it has given up have been tried.
     public CompletableFuture<?> salvaged() {
         return salvaged.copy();
+    }
+
+    /// Has this run, on any thread, whenever rows may have come into an opening that is already in use.
+    public void onLateRows(Runnable then) {
+        onLateRows = then;
     }
 
     /// Links its files, as of now, into a folder that must not exist. A running RocksDB never reads its list of files,
@@ -110,6 +116,15 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
         OpenTables tables = opening();
         salvage.takeOver(formerIndex);
         salvageSoon(tables);
+    }
+
+    /// Adds the parties in whatever files another store has left in a folder, and syncs them.
+    public static void copyParties(Path other, Tables opening) throws IOException {
+        try {
+            if (!Salvage.bringPartiesInto(opening, other)) throw new IOException("cannot read all of " + other);
+        } catch (RocksDBException e) {
+            throw new IOException(e);
+        }
     }
 
     @Override
@@ -212,6 +227,7 @@ public final class TableFolder implements Tables.Source, AutoCloseable {
             synchronized (salvage) {
                 unread = salvage.bringInto(tables, files, true);
             }
+            onLateRows.run();
             if (unread.isEmpty()) {
                 salvageRest(tables, pause);
                 return;

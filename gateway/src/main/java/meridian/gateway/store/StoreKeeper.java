@@ -122,9 +122,13 @@ public final class StoreKeeper implements StoreUpkeep {
 
     /// Has the exchange begin if an earlier process had, so that the credits keep up and waiting messages go out.
     public void start() {
+        tables.onLateRows(() -> {
+            kept.changed();
+            var _ = preparing.soon(this::lettersCame);
+        });
         if (formerCredits.mayExist()) user.use();
         preparing.execute(this::resume);
-        preparing.repeat(settings.interval(), this::restoreIfFarBehind);
+        preparing.repeat(settings.interval(), this::restoreWhatIsMissing);
         storing.repeat(settings.interval(), () -> {
             if (user.isUsed() && user.seen().height() > 0) tableBackups.backUp();
         });
@@ -264,9 +268,9 @@ public final class StoreKeeper implements StoreUpkeep {
     }
 
     /// The backup store may have been out of reach at first.
-    private void restoreIfFarBehind() throws IOException, ObjectStoreException, InterruptedException {
+    private void restoreWhatIsMissing() throws IOException, ObjectStoreException, InterruptedException {
         Seen seen = user.seen();
-        if (seen.hasCaughtUp()) tableBackups.forgetRestore();
+        if (seen.hasCaughtUp()) tableBackups.takeInStrays();
         else if (seen.height() > 0 && 2 * seen.height() < gateway.status().height()) restore(2 * seen.height());
     }
 

@@ -11,6 +11,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.ArrayList;
+import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 import java.util.UUID;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.store.SealedBackups;
@@ -29,12 +33,10 @@ import meridian.transport.process.SecretFiles;
 /// up, and another restores.
 final class TableBackups {
 
-    /// Of a random number that stays with the store through restores. A store that was begun anew has another, and may
-    /// lack parties, so its backups replace none of the old one's.
-    private static final byte[] ORIGIN = "origin".getBytes(US_ASCII);
-
     /// Damage that shows after a restore may be the disk's or the backup's.
     private static final int MOST_TRIES = 2;
+
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     /// Only its own backup is sure to have its parties, so a gateway takes that unless it would read for long after it.
     private static final Comparator<Stored> WORTH = Comparator.<Stored, Boolean>comparing(
@@ -46,8 +48,10 @@ final class TableBackups {
     private final Path copies;
     private final Path draft;
 
-    /// By origin and reach, since a backup may have several names.
-    private final Map<List<Long>, Integer> tries = new HashMap<>();
+    /// By origin, since a backup may have several names.
+    private final Map<Long, Integer> tries = new HashMap<>();
+    /// The opening that has the parties of all this gateway's backups.
+    private @Nullable Tables complete;
 
     TableBackups(SealedBackups backups, TableFolder store) {
         this.backups = backups;
@@ -66,14 +70,16 @@ final class TableBackups {
         Position before = Position.of(CreditRows.VIEW, tables);
         long reach = before.height();
         if (reach == 0) return;
-        long origin = originOf(tables);
+        var origins = new BackupOrigins(tables);
+        Set<Long> outgrown = origins.all();
+        long origin = origins.addNew(backups.list());
         DurableFiles.deleteTree(copies);
         SecretFiles.createFolder(copies);
         // A backup that a stuck store has kept beyond its gateway's end must not touch its successor's copy.
         Path copy = copies.resolve(UUID.randomUUID().toString());
         try {
             store.copyTo(tables, copy, copied -> !isBehind(copied, before));
-            backups.tidy(backups.store(copy, origin, reach, (other, isOwn) -> ends(other, isOwn, origin, reach)));
+            backups.tidy(backups.store(copy, origin, reach, (other, isOwn) -> ends(other, isOwn, outgrown, reach)));
         } catch (DamagedIndexException e) {
             store.condemn(tables, String.valueOf(e.getMessage()));
             throw e;
@@ -88,22 +94,42 @@ final class TableBackups {
     boolean restore(long beyond, Duration patience) throws IOException, ObjectStoreException, InterruptedException {
         Stored backup = backups.fetchBest(
                 draft,
-                each -> each.reach() > beyond && tries.getOrDefault(keyOf(each), 0) < MOST_TRIES,
+                each -> each.reach() > beyond && tries.getOrDefault(each.origin(), 0) < MOST_TRIES,
                 WORTH,
                 patience);
         if (backup != null) {
-            tries.merge(keyOf(backup), 1, Integer::sum);
+            tries.merge(backup.origin(), 1, Integer::sum);
             store.replaceBy(draft);
         }
         DurableFiles.deleteTree(draft);
         return backup != null;
     }
 
-    void takeInStrays() throws IOException, ObjectStoreException {}
-
-    /// Gives up a restore that was cut short, and is no longer needed.
-    void forgetRestore() throws IOException {
+    /// Adds the parties of this gateway's backups that the store does not descend from, as after it was begun anew
+    /// with the backup store out of reach, or after an older folder was put back. It looks once in each opening, and
+    /// gives up a restore that was cut short.
+    void takeInStrays() throws IOException, ObjectStoreException {
         DurableFiles.deleteTree(draft);
+        Tables tables = store.open();
+        if (tables.equals(complete)) return;
+        var origins = new BackupOrigins(tables);
+        long roomBytes = Files.getFileStore(store.path()).getUsableSpace();
+        var tooLarge = new ArrayList<Stored>();
+        boolean hasSecrets = backups.fetchEach(
+                draft,
+                backup -> {
+                    if (!backup.isOfThisPlace() || origins.has(backup.origin())) return false;
+                    // The gateway stops paying if its disk fills.
+                    if (backup.bytes() > roomBytes / 2) tooLarge.add(backup);
+                    return !tooLarge.contains(backup);
+                },
+                (backup, files, isWhole) -> {
+                    TableFolder.copyParties(files, tables);
+                    if (isWhole) origins.add(backup.origin());
+                },
+                PATIENCE);
+        if (!tooLarge.isEmpty()) throw new IOException("there is no room to fetch the parties of an earlier backup");
+        if (hasSecrets) complete = tables;
     }
 
     private static boolean isBehind(Tables copy, Position before) {
@@ -111,23 +137,10 @@ final class TableBackups {
         return copied.restarts() <= before.restarts() && copied.height() < before.height();
     }
 
-    private static boolean ends(Stored other, boolean isOfThisProcess, long origin, long reach) {
-        boolean isOutgrown = other.isOfThisPlace() && other.origin() == origin;
+    private static boolean ends(Stored other, boolean isOfThisProcess, Set<Long> outgrown, long reach) {
+        boolean isOutgrown = other.isOfThisPlace() && outgrown.contains(other.origin());
         if (isOutgrown && isOfThisProcess) return true;
         Duration kept = isOutgrown ? SealedBackups.UNUSED_AFTER : KeptBackups.ORPHANS_KEPT;
         return other.reach() <= reach && other.unused().compareTo(kept) > 0;
-    }
-
-    private static List<Long> keyOf(Stored backup) {
-        return List.of(backup.origin(), backup.reach());
-    }
-
-    private static long originOf(Tables tables) {
-        byte[] stored = tables.get(Table.POSITIONS, ORIGIN);
-        if (stored != null) return ByteBuffer.wrap(stored).getLong();
-        long origin = new SecureRandom().nextLong();
-        tables.write(new TableChanges()
-                .put(Table.POSITIONS, ORIGIN, new Writer().i64(origin).toBytes()));
-        return origin;
     }
 }

@@ -97,7 +97,7 @@ class DamagedStoreTest {
     }
 
     private void leaveATwinsBackups() throws Exception {
-        var twin = new StoreOfAProcess(dir.resolve("twin"), 2, FolderStore.in(objects), Hash.ZERO, 1);
+        var twin = new StoreOfAProcess(dir.resolve("twin"), 2, link, Hash.ZERO, 1);
         new StoreWorkload(new StoreModel(), random).pay(twin, true);
         twin.rows().items().forEach(twin.rows()::discard);
         twin.rows().put(Samples.letter(Side.FROM, 1), Samples.LETTER);
@@ -251,6 +251,7 @@ class DamagedStoreTest {
         if (choice < 4) {
             story.add("the data folder is lost");
             DurableFiles.deleteTree(data);
+            Files.createDirectory(data);
         }
         if (choice == 3 || choice == 4) {
             story.add(older.getFileName() + " is copied in");

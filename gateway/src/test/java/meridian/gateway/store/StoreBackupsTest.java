@@ -30,6 +30,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import meridian.transport.Harms;
 
 @Timeout(300)
 class StoreBackupsTest {
@@ -185,6 +188,27 @@ class StoreBackupsTest {
         assertEquals(
                 List.of(letter(1), letter(2)), wiped(WRITER).restored().rows().items());
         assertEquals(2, filesIn("tables", "manifests").size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoreThatWasNotRestoredTakesThePartiesOfItsBackupLater(boolean isOlderCopy) throws Exception {
+        new Life(WRITER).keeping(letter(1)).reading(4);
+        Path older = Harms.copy(dataOf(WRITER), dir.resolve("older"));
+        stopAll();
+        new Life(WRITER).reading(5);
+        wiped(WRITER).stop();
+        if (isOlderCopy) Harms.copy(older, dataOf(WRITER));
+
+        Life behind = new Life(WRITER).reading(9);
+        behind.tables.takeInStrays();
+        assertEquals(Samples.GIST, behind.credits().gistOf(credit(1, 5, 5).ref()));
+        assertEquals(isOlderCopy ? List.of(letter(1)) : List.of(), behind.rows().items());
+        behind.reading(10);
+
+        Life wiped = wiped(WRITER);
+        assertTrue(wiped.restoresTables());
+        assertEquals(Samples.GIST, wiped.credits().gistOf(credit(1, 5, 5).ref()));
     }
 
     @Test

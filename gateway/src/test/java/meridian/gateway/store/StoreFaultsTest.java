@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,6 +181,44 @@ class StoreFaultsTest {
             var rows = new KeptRows(store.open(), 1);
             assertEquals(List.of(Samples.letter(1), Samples.letter(2)), rows.items());
             assertEquals(new Mark(72, 0, 0), requireNonNull(rows.mark()).mark());
+        }
+    }
+
+    /// The older list of files calls the newer log obsolete, since a store that is begun anew counts from 1 again.
+    @Test
+    void anOlderCopyOverAStoreThatWasBegunAnewCostsNoParties() throws IOException {
+        for (int i = 0; i < 5; i++) keep(i, i + 1);
+        Path killed = dir.resolve("killed").resolve(index.getFileName());
+        Path anew = dir.resolve("anew").resolve(index.getFileName());
+        try (var store = new TableFolder(anew)) {
+            for (int i = 5; i < 10; i++) keepGist(store, i);
+            Harms.copy(anew, killed);
+        }
+
+        assertEquals(10, gistsIn(Harms.copy(index, killed), 10));
+    }
+
+    @Test
+    void itSaysWhenAMessageComesOutOfAFileThatCouldNotBeRead() throws IOException {
+        Path killed = dir.resolve("killed").resolve(index.getFileName());
+        try (var store = new TableFolder(index)) {
+            new KeptRows(store.open(), 1).put(Samples.letter(1), Samples.LETTER);
+            Harms.copy(index, killed);
+        }
+        Path log = filesIn(killed, ".log").getFirst();
+        Path away = Files.move(log, dir.resolve("away"));
+        Path target = Files.createDirectory(dir.resolve("target"));
+        Files.createSymbolicLink(log, target);
+        try (var store = new TableFolder(killed)) {
+            var rows = new KeptRows(store.open(), 1);
+            assertEquals(List.of(), rows.items());
+            var told = new CompletableFuture<List<Spool.Item>>();
+            store.onLateRows(() -> {
+                if (!rows.items().isEmpty()) told.complete(rows.items());
+            });
+            Files.move(away, target, REPLACE_EXISTING);
+
+            assertEquals(List.of(Samples.letter(1)), told.join());
         }
     }
 
