@@ -272,6 +272,7 @@ public final class SealedBackups {
     private Stored storedOf(String name, Manifest manifest) {
         var summary = (SealedSummary) manifest.summary();
         Duration unused = Duration.ofMillis(shelf.nowMillis() - manifest.timeMillis());
-        return new Stored(name, summary.place() == place, summary.origin(), summary.reach(), manifest.sizeBytes(), unused);
+        return new Stored(
+                name, summary.place() == place, summary.origin(), summary.reach(), manifest.sizeBytes(), unused);
     }
 }

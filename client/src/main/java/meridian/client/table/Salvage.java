@@ -44,8 +44,8 @@ record Salvage(Path store) {
     private static final Set<Table> LOGGED = Set.of(Table.KEPT, Table.PARTIES);
 
     /// Call it before the store is opened. If its list of files is cut short, RocksDB deletes the tables that it has
-    /// forgotten, and reports nothing. With the list of another copy it may do the same to a log. A lone log is spared
-    /// the second reading.
+    /// forgotten, and reports nothing. With the list of another copy it may do the same to a log. A log that is
+    /// held is read twice, so that is done only if the folder has more than one log or list.
     void holdFiles() {
         try {
             boolean mayBeMixed = filesIn(store, "{MANIFEST-*,*.log}").size() > 2;

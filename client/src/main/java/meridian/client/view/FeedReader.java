@@ -40,12 +40,18 @@ public final class FeedReader {
     private final Gateway gateway;
     private final Loop loop;
     private final Tables.Source source;
+    private final int mostUnsavedHeights;
     private final List<Seat> seats = new ArrayList<>();
     private final List<Lane> lanes = new ArrayList<>();
     private long unsavedHeights;
     private long savedNanos;
 
     public FeedReader(Gateway gateway, Loop loop, Tables.Source source) {
+        this(gateway, loop, source, UNSAVED_HEIGHTS);
+    }
+
+    public FeedReader(Gateway gateway, Loop loop, Tables.Source source, int mostUnsavedHeights) {
+        this.mostUnsavedHeights = mostUnsavedHeights;
         this.gateway = gateway;
         this.loop = loop;
         this.source = source;
@@ -361,7 +367,7 @@ public final class FeedReader {
 
     private void saveIfDue(Tables tables, long readHeights) {
         unsavedHeights += readHeights;
-        if (unsavedHeights < UNSAVED_HEIGHTS || loop.nanoTime() - savedNanos < SAVING_PAUSE_NANOS) return;
+        if (unsavedHeights < mostUnsavedHeights || loop.nanoTime() - savedNanos < SAVING_PAUSE_NANOS) return;
         unsavedHeights = 0;
         savedNanos = loop.nanoTime();
         tables.beginToSave();

@@ -52,7 +52,9 @@ record BackupOrigins(Tables tables) {
     private Map<Long, Long> timesByOrigin() {
         var times = new HashMap<Long, Long>();
         tables.scanUnder(Table.POSITIONS, PREFIX, (key, time) -> {
-            times.put(ByteBuffer.wrap(key).getLong(PREFIX.length), ByteBuffer.wrap(time).getLong());
+            times.put(
+                    ByteBuffer.wrap(key).getLong(PREFIX.length),
+                    ByteBuffer.wrap(time).getLong());
             return true;
         });
         return times;

@@ -1,33 +1,25 @@
 package meridian.gateway.store;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.ArrayList;
-import java.nio.file.Files;
-import org.jspecify.annotations.Nullable;
 import java.util.UUID;
 import meridian.client.core.port.GatewayStore.DamagedIndexException;
 import meridian.client.store.SealedBackups;
 import meridian.client.store.SealedBackups.Stored;
-import meridian.client.table.Table;
-import meridian.client.table.TableChanges;
 import meridian.client.table.TableFolder;
 import meridian.client.table.Tables;
 import meridian.client.view.FeedReader.Position;
 import meridian.protocol.port.ObjectStoreException;
-import meridian.protocol.wire.Writer;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /// Backs up a store that has credits, with its other views and the parties of offers, and restores it. One thread backs
 /// up, and another restores.
@@ -106,7 +98,8 @@ final class TableBackups {
     }
 
     /// Adds the parties of this gateway's backups that the store does not descend from, as after it was begun anew
-    /// with the backup store out of reach, or after an older folder was put back. It looks once in each opening, and
+    /// with the backup store out of reach, or after an older folder was put back. It looks once in each opening,
+    and
     /// gives up a restore that was cut short.
     void takeInStrays() throws IOException, ObjectStoreException {
         DurableFiles.deleteTree(draft);

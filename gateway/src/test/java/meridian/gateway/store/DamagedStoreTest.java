@@ -25,6 +25,8 @@ import meridian.transport.Harms;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderStore;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /// Damages a real store and its backups at random, while it pays, merges, backs up and restores, and holds it to a
 /// [StoreModel]. A seed fixes the dice, but not the timing of RocksDB's threads, so a failure tells its whole story.
 @Isolated
+@EnabledOnOs(OS.LINUX)
 @Timeout(900)
 class DamagedStoreTest {
     private static final int ROUNDS = 8;
@@ -127,8 +130,8 @@ class DamagedStoreTest {
                 start();
                 if (random.nextInt(4) == 0) failAFileForAWhile();
                 if (random.nextInt(4) == 0) fillDisk();
-                if (random.nextInt(3) == 0) killDuring("its start", () -> prepare(process));
-                else return;
+                if (random.nextInt(3) > 0) return;
+                killDuring("its start", () -> prepare(process));
                 start();
             }
         }

@@ -23,6 +23,7 @@ import meridian.gateway.store.Spool.Mark;
 import meridian.gateway.store.Spool.Side;
 import meridian.protocol.crypto.Hash;
 import meridian.protocol.crypto.Sha256;
+import meridian.transport.Harms;
 import meridian.transport.process.DurableFiles;
 import meridian.transport.process.FolderStore;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import meridian.transport.Harms;
 
 @Timeout(300)
 class StoreBackupsTest {
@@ -172,6 +172,16 @@ class StoreBackupsTest {
         restarted.backedUp();
 
         assertEquals(List.of(letter(2)), wiped(WRITER).restored().rows().items());
+    }
+
+    @Test
+    void aMessageThatIsGivenUpAsDamagedComesBackBeforeItsBackupIsReplaced() throws IOException {
+        Life writer = new Life(WRITER).keeping(letter(1));
+        writer.rows().discard(letter(1));
+        writer.kept.restoreAgain();
+
+        assertEquals(List.of(letter(1)), writer.backedUp().rows().items());
+        assertEquals(List.of(letter(1)), wiped(WRITER).restored().rows().items());
     }
 
     @Test

@@ -22,6 +22,9 @@ import meridian.protocol.operation.Operation;
 import meridian.protocol.proof.FeedEntry;
 import meridian.testkit.simulation.Consortium;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.io.IOException;
+import meridian.transport.Harms;
 import org.junit.jupiter.api.io.TempDir;
 
 class OneReaderTest {
@@ -94,6 +97,27 @@ class OneReaderTest {
                         FeedReader.Position.of("slow", store.open()),
                         FeedReader.Position.of(view.name(), store.open()));
             }
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void aQuietBanksPlaceIsSavedWithoutAStop(@TempDir Path dir) throws Exception {
+        int mostUnsavedHeights = 20;
+        try (var store = new TableFolder(dir.resolve("store"))) {
+            var reader = new FeedReader(banks.payee.core(), banks.payee.loop("views"), store, mostUnsavedHeights);
+            reader.loop().post(() -> reader.join(new Recording("quiet", false)).follow(1));
+            payFor(ofSeconds(2));
+            consortium.runFor(ofSeconds(10));
+
+            for (int kills = 0; heightAfterAKill(store, dir.resolve("killed-" + kills)) <= mostUnsavedHeights; kills++)
+                Thread.sleep(100);
+        }
+    }
+
+    private static long heightAfterAKill(TableFolder store, Path scratch) throws IOException {
+        try (var killed = new TableFolder(Harms.copy(store.path(), scratch.resolve("store")))) {
+            return FeedReader.Position.of("quiet", killed.open()).height();
         }
     }
 
