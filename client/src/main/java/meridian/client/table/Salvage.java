@@ -1,6 +1,7 @@
 package meridian.client.table;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -46,15 +47,15 @@ record Salvage(Path store) {
     /// Call it before the store is opened. If its list of files is cut short, RocksDB deletes the tables that it has
     /// forgotten, and reports nothing. With the list of another copy it may do the same to a log. A log that is
     /// held is read twice, so that is done only if the folder has more than one log or list.
-    void holdFiles() {
-        try {
-            boolean mayBeMixed = filesIn(store, "{MANIFEST-*,*.log}").size() > 2;
-            for (Path file : filesIn(store, mayBeMixed ? "*.{sst,log}" : "*.sst")) {
-                Path held = placeAside("", file);
-                if (Files.notExists(held)) Files.createLink(held, file);
+    void holdFiles() throws IOException {
+        boolean mayBeMixed = filesIn(store, "{MANIFEST-*,*.log}").size() > 2;
+        for (Path file : filesIn(store, mayBeMixed ? "*.{sst,log}" : "*.sst")) {
+            Path held = placeAside("", file);
+            try {
+                Files.createLink(held, file);
+            } catch (IOException _) {
+                // It is held already, or its disk takes no link, which is no reason to leave the store closed.
             }
-        } catch (IOException _) {
-            // It is new, or its disk takes no link. Neither is a reason to leave it closed.
         }
     }
 
@@ -85,7 +86,8 @@ record Salvage(Path store) {
     /// The next store uses the same names for its files.
     private Path placeAside(String prefix, Path file) throws IOException {
         DurableFiles.createFolder(aside());
-        return aside().resolve(prefix + Files.getAttribute(file, "unix:ino") + "-" + file.getFileName());
+        return aside().resolve(
+                        prefix + Files.getAttribute(file, "unix:ino", NOFOLLOW_LINKS) + "-" + file.getFileName());
     }
 
     List<Path> waiting() throws IOException {

@@ -41,6 +41,9 @@ final class KeptBackups {
 
     private static final String NO_LONGER_NEW = "settled";
 
+    /// While this stays the same, the store loses no message that has not ended.
+    private record Holding(Tables opening, long discards) {}
+
     private final SealedBackups backups;
     private final FormerLetters former;
     private final Supplier<KeptRows> store;
@@ -54,8 +57,11 @@ final class KeptBackups {
     /// Shared by all who ask before it begins.
     private final AtomicReference<@Nullable CompletableFuture<Boolean>> urgent = new AtomicReference<>();
 
-    /// The opening of the store that has all of this gateway's backups in it.
-    private volatile @Nullable Tables complete;
+    /// Guarded by this.
+    private long discards;
+
+    /// The state of the store that has all of this gateway's backups in it.
+    private @Nullable Holding complete;
 
     /// Of this place, and wholly in that opening.
     private final Set<String> takenIn = new HashSet<>();
@@ -101,9 +107,12 @@ final class KeptBackups {
         return round.soon(this::takeInUnlessDone);
     }
 
-    /// The store may lack a message that it had.
-    void restoreAgain() {
-        complete = null;
+    /// Deletes a damaged message. No backup is replaced until all have been searched for a sound copy.
+    void discard(Runnable deletion) {
+        synchronized (this) {
+            discards++;
+            deletion.run();
+        }
         round.after(SOON, this::takeInUnlessDone);
     }
 
@@ -156,8 +165,6 @@ final class KeptBackups {
     private void backUp(Runnable onceWhole) throws IOException, ObjectStoreException, InterruptedException {
         KeptRows rows = store.get();
         takeInUnlessDone();
-        // Otherwise it would replace a backup that has more.
-        if (!rows.tables().equals(complete)) throw new IOException("the store was opened again meanwhile");
         DurableFiles.deleteTree(scratch);
         Path copy = scratch.resolve(UUID.randomUUID().toString());
         boolean isStored = false;
@@ -165,6 +172,8 @@ final class KeptBackups {
             hasChanged.set(false);
             isStored = !new KeptCopy(copy).write(rows) && takenIn.isEmpty() && formerObjects.isEmpty();
             if (isStored) return;
+            // Otherwise it would replace a backup that has more.
+            if (!holdingOf(rows).equals(complete)) throw new IOException("the store has lost a message meanwhile");
             String name = backups.store(copy, 0, 0, this::isEnded);
             isStored = true;
             storedNanos = System.nanoTime();
@@ -185,7 +194,11 @@ final class KeptBackups {
     }
 
     private void takeInUnlessDone() throws IOException, ObjectStoreException {
-        if (!hasStore.getAsBoolean() || !store.get().tables().equals(complete)) takeIn();
+        if (!hasStore.getAsBoolean() || !holdingOf(store.get()).equals(complete)) takeIn();
+    }
+
+    private synchronized Holding holdingOf(KeptRows rows) {
+        return new Holding(rows.tables(), discards);
     }
 
     private void takeIn() throws IOException, ObjectStoreException {
@@ -196,6 +209,7 @@ final class KeptBackups {
         if (!hasStore.getAsBoolean() && backups.list().isEmpty()) return;
 
         KeptRows rows = store.get();
+        Holding before = holdingOf(rows);
         takenIn.clear();
         var intake = new Intake(rows, !rows.has(NO_LONGER_NEW));
         boolean hasSecrets = true;
@@ -217,7 +231,7 @@ final class KeptBackups {
         else lookedNanos -= SealedBackups.UNUSED_AFTER.toNanos();
         rows.forget(nowMs - ENDS_KEPT.toMillis(), nowMs - 2 * ORPHANS_KEPT.toMillis());
         if (!rows.tables().sync().join()) throw new IOException("cannot save the messages that were restored");
-        complete = rows.tables();
+        complete = before;
     }
 
     private static boolean isOver(Duration span, long sinceNanos) {

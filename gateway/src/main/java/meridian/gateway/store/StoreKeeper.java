@@ -213,8 +213,8 @@ public final class StoreKeeper implements StoreUpkeep {
     }
 
     @Override
-    public void letterLost() {
-        kept.restoreAgain();
+    public void discardLetter(Runnable deletion) {
+        kept.discard(deletion);
     }
 
     @Override

@@ -20,8 +20,8 @@ public interface StoreUpkeep extends Spool.Disk {
 
     void letterEnded();
 
-    /// A backup may have a sound copy of a message that was given up.
-    void letterLost();
+    /// Runs the deletion of a damaged message, of which a backup may have a sound copy.
+    void discardLetter(Runnable deletion);
 
     /// Gives a message that has run out to the operator, and counts it. It may wait for the disk.
     void setAside(Spool.Item item, byte[] letter) throws IOException;

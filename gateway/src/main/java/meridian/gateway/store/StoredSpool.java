@@ -96,10 +96,7 @@ public final class StoredSpool implements Spool {
 
     @Override
     public void discard(Item item) {
-        change(rows -> {
-            rows.discard(item);
-            upkeep.letterLost();
-        });
+        change(rows -> upkeep.discardLetter(() -> rows.discard(item)));
     }
 
     @Override

@@ -97,10 +97,9 @@ final class TableBackups {
         return backup != null;
     }
 
-    /// Adds the parties of this gateway's backups that the store does not descend from, as after it was begun anew
-    /// with the backup store out of reach, or after an older folder was put back. It looks once in each opening,
-    and
-    /// gives up a restore that was cut short.
+    /// Adds the parties of this gateway's backups that the store does not descend from. It may have been begun
+    /// anew with the backup store out of reach, or be an older folder that was put back. It looks once in each
+    /// opening, and gives up a restore that was cut short.
     void takeInStrays() throws IOException, ObjectStoreException {
         DurableFiles.deleteTree(draft);
         Tables tables = store.open();

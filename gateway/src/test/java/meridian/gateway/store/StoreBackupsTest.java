@@ -174,11 +174,17 @@ class StoreBackupsTest {
         assertEquals(List.of(letter(2)), wiped(WRITER).restored().rows().items());
     }
 
+    /// The courier has read a damaged copy, and gives it up just after the restore has put the sound one in its place.
     @Test
-    void aMessageThatIsGivenUpAsDamagedComesBackBeforeItsBackupIsReplaced() throws IOException {
-        Life writer = new Life(WRITER).keeping(letter(1));
-        writer.rows().discard(letter(1));
-        writer.kept.restoreAgain();
+    void aMessageThatIsGivenUpDuringARestoreComesBackBeforeItsBackupIsReplaced() throws IOException {
+        new Life(WRITER).keeping(letter(1));
+        Life writer = wiped(WRITER);
+        writer.rows().put(letter(1), new byte[Samples.LETTER.length]);
+        writer.onRestored = () -> {
+            writer.onRestored = () -> {};
+            writer.kept.discard(() -> writer.rows().discard(letter(1)));
+        };
+        writer.restored();
 
         assertEquals(List.of(letter(1)), writer.backedUp().rows().items());
         assertEquals(List.of(letter(1)), wiped(WRITER).restored().rows().items());

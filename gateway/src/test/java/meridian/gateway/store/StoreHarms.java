@@ -21,29 +21,27 @@ record StoreHarms(Random random) {
                 .filter(other -> kindOf(other).equals(kindOf(file)))
                 .toList();
         String name = file.getFileName().toString();
-        switch (bytes.length == 0 ? 0 : random.nextInt(alike.isEmpty() ? 4 : 6)) {
+        return switch (bytes.length == 0 ? 0 : random.nextInt(alike.isEmpty() ? 4 : 6)) {
             case 0 -> {
                 Files.delete(file);
-                return name + " is deleted";
+                yield name + " is deleted";
             }
-            case 1 -> {
-                return flip(file);
-            }
+            case 1 -> flip(file);
             case 2 -> {
                 Files.write(file, Arrays.copyOf(bytes, at));
-                return name + " is cut to " + at;
+                yield name + " is cut to " + at;
             }
             case 3 -> {
                 Arrays.fill(bytes, at, Math.min(bytes.length, at + 512), (byte) 0);
                 Files.write(file, bytes);
-                return name + " is zeroed from " + at;
+                yield name + " is zeroed from " + at;
             }
             default -> {
                 Path other = anyOf(alike);
                 Files.write(file, Files.readAllBytes(other));
-                return name + " gets the bytes of " + other;
+                yield name + " gets the bytes of " + other;
             }
-        }
+        };
     }
 
     /// In place, so that a process that has the file open sees it.

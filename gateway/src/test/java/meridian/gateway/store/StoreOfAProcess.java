@@ -24,6 +24,7 @@ class StoreOfAProcess {
     final TableFolder store;
     final KeptBackups kept;
     final TableBackups tables;
+    volatile Runnable onRestored = () -> {};
 
     StoreOfAProcess(Path data, int place, ObjectStore objects, Hash secret, int paymentKey) throws IOException {
         var backups = new AutomaticBackups(
@@ -41,7 +42,7 @@ class StoreOfAProcess {
                 () -> rowsOf(folder),
                 store::mayExist,
                 data.resolve("scratch"),
-                () -> {});
+                () -> onRestored.run());
         tables = new TableBackups(backups.sealed(BackupSeries.TABLES, place, () -> secrets), store);
     }
 

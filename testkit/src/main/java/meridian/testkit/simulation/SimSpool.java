@@ -156,7 +156,9 @@ public final class SimSpool implements StoreUpkeep {
     public void letterEnded() {}
 
     @Override
-    public void letterLost() {}
+    public void discardLetter(Runnable deletion) {
+        deletion.run();
+    }
 
     private List<Item> all() {
         boolean fails = tables.failsKept;
