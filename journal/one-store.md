@@ -29,7 +29,7 @@ The ids keep their folder and their format, since a 5.0.0 twin sweeps that folde
 | Whose mark | Any gateway's, or only its own | Its own, known by its folder's path and its `spare` setting. [An earlier note](bugs/marks-that-hid-credits.md) found every mark true of the whole bank, but that assumes that one system polls both gateways. The price is that a new spare tells the bank's whole history again. It holds about 1,000 of those at a time, so that new outcomes pass |
 | A backup by hand | All in series, or only the store | Only the store. The ids keep the folder that earlier releases wrote and read, and which needs no key |
 
-A store that had to begin anew has another *origin*, and its backups replace none of the old one's for 30 days. Their parties are not merged in.
+A store replaces only the backups that it descends from, and [takes in the parties of the others](bugs/parties-left-in-a-backup.md).
 
 ## What it costs
 
