@@ -10,6 +10,7 @@ import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ConsensusMessage.Heartbeat;
 import meridian.protocol.message.Doubt;
 import meridian.protocol.message.Message;
+import meridian.protocol.roster.Parameter;
 import meridian.testkit.adversary.Adversary;
 import meridian.testkit.adversary.Hands;
 import meridian.testkit.simulation.Consortium;
@@ -20,8 +21,13 @@ import org.junit.jupiter.api.Test;
 
 /// No view ends on the word of fewer than f+1 members.
 class OneWordTest {
-    private final Consortium consortium =
-            Simulation.withSeed(1).cores(7).standbys(1).sites(4).start();
+    /// The pauses are a limp, for which the member would lose its seat long before the test has seen a minute of them.
+    private final Consortium consortium = Simulation.withSeed(1)
+            .cores(7)
+            .standbys(1)
+            .sites(4)
+            .parameter(Parameter.SLOWNESS_MILLIS, 300_000)
+            .start();
 
     @BeforeEach
     void startTraffic() {
