@@ -83,6 +83,8 @@ class ReplaysTest {
         var original = writer.submit(paid, null, Await.COMMIT, ofSeconds(5));
 
         assertTrue(send(writer, paid).replayed());
+        consortium.runFor(ofMillis(50));
+        assertFalse(original.isDone(), "the call that paid did not wait for its COMMIT certificate");
         commits.end();
         assertFalse(await(original).replayed());
     }
