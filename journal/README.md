@@ -178,9 +178,18 @@ The notes on [bugs](bugs/README.md) have their own index.
 
 ## The work on 6.0.0
 
+- [courier-and-followups](courier-and-followups.md): The courier, returns and status requests as state machines.
 - [engine](engine.md): One engine for payments by message.
+- [flags-of-a-gateway](flags-of-a-gateway.md): A gateway compiles without the rare branches.
+- [headroom](headroom.md): One rule admits work.
+- [letters](letters.md): The way of a letter: its pace, its relay and its copies.
+- [limping-members](limping-members.md): A member that limps gives way to a sound standby.
 - [message-benchmark](message-benchmark.md): The benchmark of payments by message.
+- [message-record](message-record.md): A record of payments by message.
 - [messages-need-version-4](messages-need-version-4.md): Messages need version 4 of the rules.
+- [one-store](one-store.md): One store and one reader for each bank.
+- [payee](payee.md): The payee's machine.
+- [payer](payer.md): The payer as one machine for each payment.
 - [queue](queue.md): A payment that may wait.
 - [quick-ci](quick-ci.md): A quick run before every merge, and stages side by side.
 - [steady-clock](steady-clock.md): A node's time does not follow a step of its clock.

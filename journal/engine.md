@@ -1,7 +1,7 @@
 # One engine for payments by message
 
-This is the design of the engine that replaces `gateway/exchange` and the settling half of `gateway/iso`, and of its store.
-[The last section](#the-order-of-the-steps) says which steps the product has.
+This is the design of the engine that replaced `gateway/exchange` and the settling half of `gateway/iso`, and of its store, as it was written before any code.
+[The last section](#what-was-built) says what was built, and where that differs.
 
 ## The problem
 
@@ -96,16 +96,19 @@ One rule admits work: what is open is held to what was lately finished, with roo
 work has ended. A payment that waits for its payee holds only a permit of that payee, so a slow payee delays no other. Verdicts and resends of open payments need
 none. The rule is given its clock, so that the simulator runs it.
 
-## The order of the steps
+## What was built
 
-Payer and payee meet only in letters, whose bytes do not change. So each can be replaced by itself, and each step leaves a working product.
+Payer and payee meet only in letters, whose bytes do not change. So each was replaced by itself, and each step left a working product.
 
-| Step | In the product |
-|---|---|
-| 1. Delete the live paths for earlier rules, and put what finds earlier payments in one package | [The live paths are gone](messages-need-version-4.md). What finds earlier payments is still in `Decider`, `Kinship` and their neighbours |
-| 2. The cheap gains, each timed by itself | No |
-| 3. One rule admits work | No |
-| 4. Shards, and the payer's machine | No |
-| 5. One store and one reader | No |
-| 6. The payee's machine | No |
-| 7. The courier's, returns and status requests. The old engine is then gone | No |
+| Step | Its entry | Where it differs from the design |
+|---|---|---|
+| Delete the live paths for earlier rules | [messages-need-version-4](messages-need-version-4.md) | |
+| The cheap gains | [letters](letters.md), [flags-of-a-gateway](flags-of-a-gateway.md) | |
+| One rule admits work | [headroom](headroom.md) | A fixed limit for a bank that floods stands beside it |
+| The payer's machine | [payer](payer.md) | An open offer waits on the hub, which needs a table of `ref`s anyway. The reads for a resend are still chains of futures |
+| The payee's machine | [payee](payee.md) | It has ten states. The hub takes the first verdict and tells the credits, so no verdict is put to all shards |
+| One store and one reader | [one-store](one-store.md) | Each view has a position of its own until it meets the others |
+| The courier, returns, status requests and `iso.legacy` | [courier-and-followups](courier-and-followups.md) | |
+
+The deadlines are no wheel, but a sorted map of slots of 4 ms, each with a ring of events. A wheel would need a tick, and so would wake the thread for each idle bank.
+The design's first guess about the work was wrong: it took the stages for the main cost. With them rebuilt, the profile is flat, and a payment still allocates three times its goal.

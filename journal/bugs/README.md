@@ -572,13 +572,16 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [indexes-hold-their-filters](indexes-hold-their-filters.md): A gateway's memory grew with its indexes of credits and holds.
 - [interrupted-by-a-freed-filter](interrupted-by-a-freed-filter.md): A reader was left interrupted when its filter was freed.
 - [late-on-a-slow-ledger](late-on-a-slow-ledger.md): A late message was paid while ledger time was behind.
+- [liar-passes-a-seat-back-and-forth](liar-passes-a-seat-back-and-forth.md): One liar could pass a seat back and forth between two nodes that limp.
 - [locked-bucket-takes-no-upload](locked-bucket-takes-no-upload.md): A bucket with Object Lock refused every upload.
 - [long-wait-in-an-upgrade](long-wait-in-an-upgrade.md): A bank once waited 14.7 s in a rolling upgrade.
 - [marks-that-hid-credits](marks-that-hid-credits.md): A missing or foreign mark hid unacknowledged credits.
 - [misquoted-type](misquoted-type.md): A return was paid though it misquoted its payment's type.
 - [moved-close](moved-close.md): A date was due by the schedule, and not by the day that was open.
 - [objections-that-were-not-read](objections-that-were-not-read.md): A payment was made though its report objected.
+- [old-credit-shrinks-a-gap](old-credit-shrinks-a-gap.md): One old credit made an inbox forget newer ones.
 - [outcome-before-its-message](outcome-before-its-message.md): The inbox gave outcomes of what the bank had not seen.
+- [overloads-that-were-none](overloads-that-were-none.md): Three things that the one rule took for an overload.
 - [own-floor-looks-fresh](own-floor-looks-fresh.md): An `own_floor` read looked fresh, and was not.
 - [participant-gets-opening-balances](participant-gets-opening-balances.md): A participant was given every bank's opening balances.
 - [resends-take-answers-back](resends-take-answers-back.md): Resending a large bulk turned final answers back into `PDNG`.
@@ -587,10 +590,12 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [restarts-lock-the-token](restarts-lock-the-token.md): Restarts with a stale PIN could lock a hardware token.
 - [return-dated-in-another-zone](return-dated-in-another-zone.md): A return with no `RtrId` was paid twice when its date gained a zone.
 - [rewritten-resend](rewritten-resend.md): Two more rewritings made a paid payment rejected.
+- [row-overtakes-a-failed-read](row-overtakes-a-failed-read.md): A row of a file overtook one whose read had failed.
 - [salvage-deleted-sound-parties](salvage-deleted-sound-parties.md): The rescue of a damaged index deleted sound parties.
 - [short-index-ends-the-process](short-index-ends-the-process.md): A directory index that was cut short ended the gateway.
 - [skipped-version-hides-the-switch](skipped-version-hides-the-switch.md): `verify` cannot see the switch on a ledger that skipped a version.
 - [status-denies-what-settled](status-denies-what-settled.md): A pacs.028 said `not_settled` of what had settled.
+- [status-from-a-stale-look](status-from-a-stale-look.md): A pacs.028 said `ACSC` before the message was on two disks.
 - [submit-ends-in-an-overload](submit-ends-in-an-overload.md): `submit` of a pacs.008 gave up in an overload.
 - [suspension-taken-for-a-step](suspension-taken-for-a-step.md): A suspended machine took the time that it slept for a step of its clock.
 - [unclear-consent](unclear-consent.md): A payment was made without a clear yes, and rejections were lost.
