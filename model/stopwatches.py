@@ -2,7 +2,8 @@
 
 A member's *allowance* is how far beyond the last block that it knows it would back the clock. It grows a little faster than
 the member's stopwatch, up to SLACK. Every block takes its step from it, also one that the member did not back, but none leaves
-a debt. One honest backer is enough for a block to stay, since an opening can make a view inherit it.
+a debt. One honest backer is enough for a block to stay, since an opening can make a view inherit it. A view also inherits blocks
+that only liars have backed, if an honest member's reading allows their time. A reading allows no more than the allowance covers.
 
 A tick is the least time between an honest leader's blocks, and TICK units of the clock.
 """
@@ -40,6 +41,7 @@ SCENES = {
 WEAKENINGS = {
     "none": Weakening("liar", "members vote for any step", HURRIED),
     "saved": Weakening("liar", "an allowance is saved up beyond the slack", HURRIED),
+    "wall": Weakening("liar", "a reading allows any time up to the present", HURRIED),
     "own": Weakening("hidden", "only a member's own votes are charged", HURRIED),
     "debt": Weakening("hidden", "blocks that a member missed leave a debt", SHUT_OUT),
     "exact": Weakening("honest", "an allowance grows no faster than its stopwatch", FRAMED),
@@ -95,6 +97,12 @@ class Rules:
             else:
                 yield Sight("withheld")
 
+    def bequeath(self, s: State, member: int) -> Iterator[Step]:
+        """Liars have a view inherit blocks by this member's reading. An older reading allows no more than the present one."""
+        s = self.learn(s, member)._replace(held=0, holder=0)
+        for steps in range(SHORTEST, (2 * SLACK if self.weak == "wall" else s.allowances[member]) + 1):
+            yield from (self.back(s._replace(lag=lag), member, steps) for lag in (0, LONGEST))
+
     def lead(self, s: State, leader: int) -> Iterator[Step]:
         """An honest leader stamps the present if that leaves it the reserve, and else its parent's time."""
         for member in MEMBERS:
@@ -129,6 +137,7 @@ class Rules:
             yield self.learn(s, member)
             if self.scene.has_liar:
                 yield from self.lie(s, member)
+                yield from self.bequeath(s, member)
             if not s.has_proposed:
                 yield from self.lead(s, member)
 

@@ -18,6 +18,7 @@ public record ClockReading(Said said, int seat, Signature signature) implements 
     /// What is signed.
     ///
     /// @param height the highest that the member knew to be final
+    /// @param wallMillis from version 5 of the rules, it may be earlier than the clock: see `WindowPace`
     public record Said(long epoch, long height, long wallMillis) implements Signable {
         @Override
         public String purpose() {

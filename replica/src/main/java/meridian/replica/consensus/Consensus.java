@@ -43,6 +43,7 @@ public final class Consensus {
     private final Committee committee;
     private final SigningGuard guard;
     private final BlockTree tree;
+    private final WindowPace pace;
     private final Surroundings around;
     private final Finalizer finalizer;
     private final Readings readings;
@@ -70,6 +71,7 @@ public final class Consensus {
         this.committee = committee;
         this.guard = guard;
         this.tree = tree;
+        this.pace = pace;
         this.around = around;
         finalizer = new Finalizer(tree, guard, around);
         readings = new Readings(domain, committee, guard);
@@ -227,7 +229,7 @@ public final class Consensus {
 
     /// What this node's heartbeats tell the others of its clock.
     public ClockReading readClock() {
-        return readings.own(finalHeight(), around.wallMillis());
+        return readings.own(finalHeight(), pace.clockToShow(around.wallMillis(), around.nanoTime()));
     }
 
     /// Signs NULLIFY, and nothing else in this view afterwards.

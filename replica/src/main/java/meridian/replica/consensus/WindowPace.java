@@ -1,5 +1,6 @@
 package meridian.replica.consensus;
 
+import meridian.protocol.chain.Limits;
 import meridian.protocol.chain.WindowClock;
 
 /// Holds the [WindowClock] to this member's stopwatch, so that no leader can age the window in a hurry. It outlives
@@ -52,6 +53,16 @@ public final class WindowPace {
         learn(reading, nowNanos);
         boolean affords = allows(reading + WindowClock.step(parentMillis, presentMillis) + RESERVE_MILLIS, nowNanos);
         return affords ? Math.max(parentMillis, presentMillis) : parentMillis;
+    }
+
+    /// What this member tells the others that its clock shows. A view inherits blocks that only liars have backed,
+    /// if a quorum's clocks allow their time. So this allows no time that could take the window's clock beyond the
+    /// limit.
+    long clockToShow(long wallMillis, long nowNanos) {
+        if (!isInForce) return wallMillis;
+        raiseLimit(nowNanos);
+        long latestMillis = rootTimeMillis + limitNanos / NANOS_PER_MILLI - rootReading;
+        return Math.min(wallMillis, latestMillis - Limits.CLOCK_LEAD_MILLIS);
     }
 
     /// That of the last executed block.
