@@ -19,6 +19,7 @@ import meridian.protocol.act.Change;
 import meridian.protocol.committee.Peer;
 import meridian.protocol.message.ClientMessage;
 import meridian.protocol.operation.Operation;
+import meridian.protocol.vote.Outcome;
 import meridian.testkit.simulation.Consortium;
 import meridian.testkit.simulation.Host;
 import meridian.testkit.simulation.Payment;
@@ -28,6 +29,8 @@ import meridian.testkit.simulation.SimNode;
 import meridian.testkit.simulation.Simulation;
 import meridian.testkit.simulation.search.Ceremony;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A restart ceremony voids what a gateway has answered. The checker cannot take a block back, so the two branches are
 /// two runs from one genesis, and the gateway of the first meets the restart of the second.
@@ -98,6 +101,35 @@ class VoidedAnswersTest {
         assertFalse(resent.isApplied(), "a voided transfer is still applied");
     }
 
+    /// The restarted ledger gives that epoch's number to another committee.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aGatewayThatStartsWithAnEarlyCertificateOfAVoidedCommitteeNeitherHaltsNorWaitsForIt(int voidedSwaps) {
+        for (int i = 0; i < voidedSwaps; i++) abandoned.swap();
+        abandoned.consortium.runFor(ofSeconds(60));
+        abandoned.alice.bank().waitFor(Await.FIRST);
+        abandoned.consortium.awaitCertificate(abandoned.alice.pay(abandoned.bob, 1));
+        abandoned.gateway.kill();
+        assertTrue(abandoned.gateway.storedCertificates().stream()
+                .anyMatch(each -> each.certificate().statement() instanceof Outcome));
+        restarted.consortium.hosts().forEach(Host::kill);
+        restarted.consortium.runFor(abandoned.consortium.now());
+        restarted.consortium.hosts().forEach(Host::start);
+        restarted.consortium.awaitService();
+        restarted.holdCeremony();
+        restarted.gateway.takeDiskOf(abandoned.gateway);
+        restarted.gateway.start();
+
+        for (int i = 0; i <= voidedSwaps; i++) {
+            restarted.consortium.runFor(ofSeconds(3));
+            var transfer = new Operation.Transfer(new UUID(1, i), restarted.alice.id(), restarted.bob.id(), 1);
+            Answer answer = restarted.await(restarted.gateway.submit(transfer, null, ofSeconds(3)));
+            assertTrue(answer.isApplied(), answer::toString);
+            assertTrue(restarted.await(restarted.gateway.feed(1)).asOf() >= answer.height());
+            if (i < voidedSwaps) restarted.swap();
+        }
+    }
+
     @Test
     void aReaderOfTheFeedIsSentBackToTheRestartEvenOnceTheLedgerHasPassedItsPosition() {
         abandoned.payLate();
@@ -136,6 +168,15 @@ class VoidedAnswersTest {
             // Both runs draw the same ids, so this one is not drawn.
             var transfer = new Operation.Transfer(new UUID(0, 1), alice.id(), bob.id(), 60);
             return consortium.awaitCertificate(alice.bank().submit(transfer));
+        }
+
+        void swap() {
+            SimNode leaving = consortium.voters().getLast();
+            leaving.kill();
+            consortium.awaitNextCommittee();
+            leaving.start();
+            consortium.awaitCaughtUp(leaving);
+            consortium.awaitService();
         }
 
         void holdCeremony() {

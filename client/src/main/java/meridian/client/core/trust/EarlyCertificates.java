@@ -200,7 +200,12 @@ public final class EarlyCertificates {
 
         for (Held held : List.copyOf(byHeight.values())) {
             if (now - held.sinceNanos < ASK_AFTER_NANOS) continue;
-            if (!held.isLate && now - held.sinceNanos >= LATE_NANOS) {
+            if (!held.isLate && now - held.sinceNanos >= LATE_NANOS && canBeJudged(held)) {
+                // Reads and the witness take a late one on trust.
+                if (isOfOverruledCommittee(held)) {
+                    voided(held);
+                    continue;
+                }
                 held.isLate = true;
                 listener.unsettled(held.certificate);
             }
@@ -272,6 +277,15 @@ public final class EarlyCertificates {
             Anchor end = endBelow(held);
             listener.contradicted(held.certificate, end == null ? anchor : end);
         }
+    }
+
+    /// One from an earlier life may be of an epoch that this life has yet to hear of. That will not come once an
+    /// earlier epoch has passed its time.
+    private boolean canBeJudged(Held held) {
+        Certificate<Commit> newest = certificates.at(certificates.height());
+        return certificates.epochs().committeeOf(held.commit().epoch()) != null
+                || (newest != null
+                        && newest.statement().timeMillis() > held.commit().timeMillis());
     }
 
     /// One from an earlier life may be.
