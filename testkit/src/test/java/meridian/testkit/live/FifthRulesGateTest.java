@@ -25,6 +25,7 @@ class FifthRulesGateTest {
             assertEquals(4, ledger.files().genesis().rulesVersion());
             ledger.run("propose rules 5 --enact").failedWith("version 5 of the rules is not released yet");
             ledger.run("propose rules 5 1000000 --enact").failedWith("not released yet");
+            ledger.run("propose quotas --credits 25 B02 --enact").failedWith("not released yet");
             pay(ledger, 1);
             assertFalse(isMarked(dir));
         }
