@@ -123,6 +123,7 @@ A member has an allowance, and each block takes its step from it. `model/stopwat
 |---|---|
 | Charge only the blocks that the member itself has backed | A liar shows its blocks to the members in turn, and spends each one's allowance |
 | Charge every block in full | A member that was paused comes back in debt, and cannot vote |
+| A member's reading shows the present | A view [inherits 8 s of blocks](bugs/inherited-blocks-hurry-the-window.md) that only liars have backed |
 | The allowance grows exactly as the stopwatch does | A slow stopwatch falls behind honest leaders, and nothing ever makes that up |
 | An honest leader always stamps the present | A liar empties the allowances and hands over. The next leader's first block then waits for its votes, and that leader gets the blame |
 | It stamps the present if its own allowance covers that | The voters learned of the liar's blocks later, and have less |
