@@ -14,6 +14,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import meridian.testkit.ExpectedFailure;
+import meridian.testkit.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,5 +144,21 @@ class RewrittenResendsApiTest extends FollowUpsOverHttp {
                 .replace("</GrpHdr>", tag("IntrBkSttlmDt", DAY) + "</GrpHdr>");
         assertEquals("ACSC", sendUnasked("B01", sent));
         assertEquals("ACSC", sendUnasked("B01", sent.replace("<ChrgBr>", "<IntrBkSttlmDt/><ChrgBr>")));
+    }
+
+    @Test
+    @KnownBug("one payment has paid twice")
+    void norIsItPaidAgainIfItsTxIdNamesIt() throws Exception {
+        String date = tag("IntrBkSttlmDt", "2027-01-05");
+        String payment = withoutUetr(withBothNames(UUID.randomUUID(), "HIDDEN", 9, "1"))
+                .replaceAll("<CreDtTm>[^<]*<", "<CreDtTm>2027-01-02T12:00:00Z<")
+                .replace(date, "<IntrBkSttlmDt/>")
+                .replace("</GrpHdr>", date + "</GrpHdr>");
+        assertEquals("ACSC", sendUnasked("B03", payment.replace("<IntrBkSttlmDt/>", "")));
+        String before = balance("B03-9");
+
+        var _ = sendUnasked("B03", payment);
+        String after = balance("B03-9");
+        ExpectedFailure.promise(() -> assertEquals(before, after, "one payment has paid twice"));
     }
 }
