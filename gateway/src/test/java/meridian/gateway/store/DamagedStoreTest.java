@@ -92,6 +92,7 @@ class DamagedStoreTest {
                 }
                 if (random.nextInt(4) > 0 || round == ROUNDS - 1) comeBack();
             }
+            flipACredit();
         } catch (IOException | RuntimeException | AssertionError e) {
             throw new AssertionError("seed " + seed + ": " + e + " after " + story, e);
         } finally {
@@ -222,6 +223,17 @@ class DamagedStoreTest {
         use(random.nextInt(8));
         stopSomehow();
         start();
+    }
+
+    /// Other harm seldom strikes a block of credits, and leaves it for a look-up to find.
+    private void flipACredit() throws IOException {
+        process.stop();
+        List<Path> credits = filesUnder(store, TABLE).stream()
+                .filter(table -> StoreModel.keysIn(List.of(table)).equals("credits"))
+                .toList();
+        story.add("it is stopped, and of the credits " + harms.flip(harms.anyOf(credits)));
+        start();
+        comeBack();
     }
 
     /// A link to itself cannot be opened, as with too many open files.
