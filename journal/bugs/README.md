@@ -564,12 +564,16 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [credit-after-a-lost-page](credit-after-a-lost-page.md): After a lost page, a return's credit came before its message.
 - [credit-forgotten-at-a-restart](credit-forgotten-at-a-restart.md): A restart made the payee's gateway forget credits for good.
 - [cut-stream-looks-whole](cut-stream-looks-whole.md): A streamed answer that was cut off could look whole.
+- [discard-during-a-restore](discard-during-a-restore.md): A paid message was lost while its backup was sound.
 - [due-later](due-later.md): A payment that was due later could never pay.
+- [empty-date-hides-the-headers](empty-date-hides-the-headers.md): An empty date hides the header's, and a copy pays again.
 - [faults-that-destroyed-sound-files](faults-that-destroyed-sound-files.md): A fault of a gateway's disk destroyed what was sound.
+- [files-that-an-opening-deleted](files-that-an-opening-deleted.md): An opening could delete the only copy of a message.
 - [first-connection-not-counted](first-connection-not-counted.md): A server did not count a connection that came as it started.
 - [gateway-forgets-a-vote](gateway-forgets-a-vote.md): A gateway that alone had seen a false vote forgot it at a restart.
 - [guessed-sandbox](guessed-sandbox.md): A gateway guessed that it was in a sandbox, and took a tmpfs for a disk.
 - [indexes-hold-their-filters](indexes-hold-their-filters.md): A gateway's memory grew with its indexes of credits and holds.
+- [inherited-blocks-hurry-the-window](inherited-blocks-hurry-the-window.md): A view inherited blocks that no honest member had backed, and they emptied the window.
 - [interrupted-by-a-freed-filter](interrupted-by-a-freed-filter.md): A reader was left interrupted when its filter was freed.
 - [late-on-a-slow-ledger](late-on-a-slow-ledger.md): A late message was paid while ledger time was behind.
 - [liar-passes-a-seat-back-and-forth](liar-passes-a-seat-back-and-forth.md): One liar could pass a seat back and forth between two nodes that limp.
@@ -584,6 +588,7 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [overloads-that-were-none](overloads-that-were-none.md): Three things that the one rule took for an overload.
 - [own-floor-looks-fresh](own-floor-looks-fresh.md): An `own_floor` read looked fresh, and was not.
 - [participant-gets-opening-balances](participant-gets-opening-balances.md): A participant was given every bank's opening balances.
+- [parties-left-in-a-backup](parties-left-in-a-backup.md): Offers' parties stayed in a backup until it was deleted.
 - [resends-take-answers-back](resends-take-answers-back.md): Resending a large bulk turned final answers back into `PDNG`.
 - [respelled-resend](respelled-resend.md): A paid payment's resend was rejected when a library respelled a time.
 - [restart-report-failed-once](restart-report-failed-once.md): A bank's `restart report` failed in a test of the ceremony.
@@ -601,5 +606,6 @@ One note for each bug: how it showed, its cause and its cure. A note describes t
 - [unclear-consent](unclear-consent.md): A payment was made without a clear yes, and rejections were lost.
 - [verdict-file-looks-taken](verdict-file-looks-taken.md): `message send` succeeded though a rejection was not taken.
 - [voided-batch-ordered-again](voided-batch-ordered-again.md): A voided batch could be ordered again, after its payee had accepted a rival.
+- [voided-committee-halts-a-gateway](voided-committee-halts-a-gateway.md): An early certificate of a voided committee halted its gateway.
 - [voided-reservation](voided-reservation.md): A ceremony voids a reservation, and the payee is credited twice.
 - [weak-tls-was-served](weak-tls-was-served.md): The HTTP server took weak TLS, and refused ChaCha20.
