@@ -55,3 +55,31 @@ A second cluster rose from 720 to 4,320 after 32 s. It dipped to 613, and then s
 The process was still compiling after a minute, so these runs give no capacity, and **the 80% has not been shown.** In its first 20 s it carried under 800 a second, so it rightly refused some of 1,000. `message-overload` therefore warms up for a minute. It judges the new process from its first second too.
 
 `quiet-bank` passed on that build: beside the flood, the p99 went from 10.1 to 12.1 ms. `overload --via http` was still writing its requests when its 200 s were up, and has no result.
+
+### A steep overload of two cores
+
+**The gateway collapsed.** This is one run of the cluster of `message-overload` with `--gateway-cores 2`, on build f19d41ab and an otherwise idle machine of the same kind. Its schedule was shorter than the drill's, and began at a new process.
+
+| Offered a second | For, s | Certified in each second |
+|---|---|---|
+| 6,000 | 25 | None for 4 s, 515 at best, and 1 to 93 in the last 13 s |
+| 500 | 6 | 68 to 227, rising |
+| 1,000, 1,500, 2,200 and 3,000 | 4 each | 203 to 293 in the first two, and down to 59 in the last |
+| 6,000 | 20 | 4 to 104 |
+| 500 | 6 | 9 to 138 |
+
+There were 274,641 refusals with 429, and 80,118 calls got no answer in time. Of the offers, 434 ended in `payee_silent` and 3,327 in `too_late_to_ask`. No answer was wrong. The benchmark's resends went on through the light spans.
+
+The capacity of two cores was not found, so 6,000 may be far more than three times it. Still, the more was offered the less was certified, so **the 80% is not met at this load, and an overload can still feed itself.** The drill itself has not been run to its end.
+
+The cause was not measured. A guess is that refusals take the cores: a refused message is read whole, summed, and parsed up to its first element, and each unanswered call brings a new connection. The build had [the three later cures](bugs/overloads-that-were-none.md), of which two admit more, and was not compared with one that lacks them.
+
+### Other checks
+
+These were single runs with four members on a crowded machine.
+
+- Seeds 7 to 227 of the simulator's overload plot passed, 16 in all, before those cures.
+- None of 23,398 refused payments was offered to its payee, and 300 of them that were looked up were unknown to the ledger.
+- No permit was left in the heap after closed, reset and half-sent calls, malformed bodies, time-outs, an overload or an outage of 12 s.
+- A killed leader had nothing refused, at 100 messages, 100 single transfers and five arrays of 500 a second.
+- The only standby was killed and started again three times under 60 to 80 messages a second. Once, about a quarter of 22 s of payments got `too_many_offers`, and others waited 6 s. The other two times all were paid. The cause is unknown.

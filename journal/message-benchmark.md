@@ -62,3 +62,23 @@ These runs had both changes, and are the ones to compare with.
 - Every run failed. At 1,000 and 1,800 the warm-up still had 186, 5,695 and 5,290 time-outs, nearly all `too_late_to_ask` after a 429. Their number depends on the bound on resends too.
 - In a collapse the p99 is only the age of what was refused and never ended. Compare the rate served instead.
 - Files and a killed writer have not been measured on a machine of their own.
+
+## The new engine at 10,000 a second
+
+```sh
+sudo testkit/drills/sites reference --via messages --rate 10000 --fault kill
+```
+
+**It failed in three runs of three.** The build was f19d41ab, on a 32-core AMD EPYC virtual machine of its own. No answer was wrong, and one view ended in each run. The columns are as above.
+
+| Served | Median | Worst p99 | Longest | Timed out (payee in time) | Unfinished | Resends | CPU | All cores | Stolen | 429s | `payee_silent` |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 4,234 | 25,494 | 79,495 | 80,138 | 24,081 (8,542) | 311,863 | 250,237 | 2.9, 1.6 | 26.5 | 0.4 | 725,585 | 52,236 |
+| 4,437 | 23,265 | 79,561 | 80,126 | 22,560 (5,602) | 303,091 | 250,488 | 2.9, 1.6 | 27.1 | 0.2 | 709,749 | 32,873 |
+| 5,446 | 836 | 79,561 | 80,117 | 18,079 (2,250) | 235,066 | 237,143 | 2.5, 1.5 | 28.1 | 0.0 | 614,006 | 7,877 |
+
+- The last two columns include the warm-up. The generator was late in the first two runs.
+- The gateways were already refusing before the leader was killed, so these runs say nothing of that fault.
+- The gateways took 12 to 13 cores. In the last run their socket threads had 4.4, `gateways` 2.4, `shard` 2.0, `messages` 1.4 and the store 0.9. That includes the work for what was refused.
+- At that cost, 10,000 a second would need 25 cores or more for the gateways alone. The rest took about 15. The cost of a payment below the knee was not measured, and neither was the knee.
+- 5.0.0 served 2,600 to 3,100 when it was offered 5,000. It was not run in turn with these.
