@@ -112,3 +112,24 @@ Payer and payee meet only in letters, whose bytes do not change. So each was rep
 
 The deadlines are no wheel, but a sorted map of slots of 4 ms, each with a ring of events. A wheel would need a tick, and so would wake the thread for each idle bank.
 The design's first guess about the work was wrong: it took the stages for the main cost. With them rebuilt, the profile is flat, and a payment still allocates three times its goal.
+
+## What it gained
+
+**The engine takes as much CPU as the one that it replaced, and does not carry 10,000 a second.** Waits fell by a third, and garbage by 63%.
+
+Five banks each had a gateway process, beside four members and a standby, on a quiet AMD EPYC of 32 cores. The load was `bench --via messages --rate 4000 --dominant-bank 0.75 --warmup 40 --seconds 12`,
+with no TLS. So the largest bank sent and received 3,000 a second. The figures are of its gateway, for one payment sent and one received. The builds ran in turn, each on a new cluster, and no answer was wrong.
+
+| Build | CPU, ms | KB | Median, ms | p99, ms | Troubles |
+|---|---|---|---|---|---|
+| `fa6c7df3`, the old engine | 1.39, 1.27, 1.29 | 460, 452, 456 | 97, 109, 92 | 158, 198, 151 | 1,700 time-outs in one warm-up, and refusals in two runs |
+| `76fb57a6`, the new one | 1.27, 1.29, 1.23 | 166, 167, 166 | 63, 63, 61 | 103, 123, 104 | None |
+| The goal | 0.3 | 60 | | | |
+
+In the first new run the socket threads took 1.3 cores, the shards 1.0, the hub 0.4, the bank's own loop 0.4 and the store 0.3. The kernel's part rose from about 0.55 of a core to 0.8.
+With the five banks at 12,000 a second in all, one run served every payment with a p99 of 149 ms, and the two largest gateways took four cores each.
+
+Offered 10,000 a second each way, the largest gateway served 3,262 and 4,430. Offered 15,000, it served 2,326 and 2,135. Its four socket threads were each about 85% busy, while nine cores of the machine were idle.
+Over half of their samples were in reading the pacs.008, resends and refused payments included. So the more is offered, the less is served.
+
+The design guessed that turns would make the work cheap. At 3,000 a second over four shards a turn probably holds about one payment, so nothing gathers and each hand-over still wakes a thread. The length of turns was not measured.
