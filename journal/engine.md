@@ -133,3 +133,6 @@ Offered 10,000 a second each way, the largest gateway served 3,262 and 4,430. Of
 Over half of their samples were in reading the pacs.008, resends and refused payments included. So the more is offered, the less is served.
 
 The design guessed that turns would make the work cheap. At 3,000 a second over four shards a turn probably holds about one payment, so nothing gathers and each hand-over still wakes a thread. The length of turns was not measured.
+
+Those four threads come from the flag `ActiveProcessorCount=8`, which a gateway on a shared host gets. With 16, one run carried 10,000 a second with a p99 of 193 ms, at 0.84 ms for a payment sent and one received.
+Its load rose more gently, so the flag's gain by itself is not known. With the default, one run carried 7,000. One of five cold starts at 3,000 a second timed 14,564 payments out while it warmed up.

@@ -192,3 +192,9 @@ accounts, two watchers took 1.9 and 2.4 cores. They began the measured minute 1.
 `testkit/drills/one-machine cheat` ran at `a428febb` on an otherwise idle machine of 32 cores, with 54 nodes at 60,000 transfers/s. All 40 watchers had the proof within 2.2 s.
 Their audits lagged by up to 24 s. The machine was full, with 31.7 cores busy, and each watcher got 0.47 of one. So the lag is a shortage of cores, and
 the proof does not wait for it, since the evidence lane executes nothing.
+
+## A burst in a calm ten minutes
+
+`testkit/drills/one-machine burst` ran once at `aef029ed`, on a quiet AMD EPYC of 32 cores, with all 54 nodes. It offers 20,000 transfers a second for ten minutes, with 60,000 in the fifth.
+The worst audit lagged by 16.9 s just after the start and by 9.0 s in the burst, and all watchers had caught up within 20 s of its end. The worst second had a p99 of 762 ms.
+So watchers that share their checks while they lag were not built. The drill measures the lag, which bounds the time to find a forged payment, and it plants no forgery.
